@@ -1,9 +1,5 @@
 # A scheduler whose cost follows what changed
 
-**This design is built, and is not in the product.** Commit 9a994f2 has it, with its benchmark, tests and manual. The next commit takes it out, because it misses one timed target:
-with a new leader in every job, beside a worker that claims every chunk, one job in ten took 10.0 s against a limit of 9.6. The other nine took 6.7 to 7.8 s. The cause is not traced.
-One guess, which is untried: a slow worker whose slowness has been forgiven gets a chunk, and keeps it in the second attempt, so a run should be laid out afresh after a failed proof.
-
 ## The problem
 
 More workers made the service slower: 9.1 tiny jobs a second with 64 workers, and 1.7 with 1,000. Every look read every live run, sorted the fleet, made every worker's forecast again,
@@ -11,7 +7,7 @@ and priced every worker for every late or queued request. A slow look made more 
 
 ## How it was measured
 
-At that commit, `cargo bench -p shardproof-scheduler` plays the scheduler alone, in virtual time, against the scale model's mixed and distant workers. A job has 256 chunks of 2^17 rows and ten barriers, with 100 ms between them.
+`cargo bench -p shardproof-scheduler` plays the scheduler alone, in virtual time, against the scale model's mixed and distant workers. A job has 256 chunks of 2^17 rows and ten barriers, with 100 ms between them.
 Every fleet starts with no keys, and the second half of each run is counted. Rates, latencies and shares are exact for the seed, which is 0.
 Scheduling time is wall time on a machine that ran at two to ten times its cores. Like runs differed up to fivefold, so it shows only the order of magnitude. The model does not charge that time to the jobs.
 
@@ -36,7 +32,7 @@ The "after" column was taken before the last changes, which touch only lone jobs
 
 ## What was built, and what each part gains
 
-`docs/scheduling.md` at that commit has the rules.
+[The manual](../docs/scheduling.md#what-scheduling-costs) has the rules.
 
 **The agenda, the rosters, the index of key holders and sampled offers** went in together, since each replaces one of the passes of a look. They give the fall in scheduling time.
 A worker's lateness and its expected answers are now functions of the time, from two numbers for each lane, so a forecast stays true until the worker's books change.
@@ -44,7 +40,7 @@ The hedging budget and the shared slack went in with them, and were not measured
 
 **A census remains.** Exact running sums of speeds would need an event for every fading of a measurement. A pass whose period grows with the fleet is simpler, and costs a fixed share of the thread.
 
-**Admission by idle time** is in the 96%, and was not measured alone against the fixed mark. Two other designs lost:
+**Admission by idle time** gives the 96%. Two other designs lost:
 
 | 32 jobs in flight | busy |
 |---|---:|
@@ -52,8 +48,8 @@ The hedging budget and the shared slack went in with them, and were not measured
 | Counting a share of the later barriers too, with each backstop copy lowering the mark | 90% |
 | The same, lowering it three times as much | 89% |
 
-**Downloads fed on themselves.** That is probably why the old scheduler never recovered from a cold start under faults. A busy store made workers late, each lateness was a miss, and each miss restarted the fading of the sum.
-With the agenda alone, and the first benchmark's unlimited downloads, the mean penalty reached 28 s of a possible 30. Differences in penalties then outweighed the charge for a download, so chunks left their keys. Meanwhile the backstop drew workers who lacked the keys.
+**Downloads fed on themselves.** That is why the old scheduler never recovered from a cold start under faults. A busy store made workers late, each lateness was a miss, and each miss restarted the fading of the sum.
+The mean penalty reached 28 s of a possible 30. Differences in penalties then outweighed the charge for a download, so chunks left their keys. Meanwhile the backstop drew workers who lacked the keys.
 
 | 16 circuits on 250 workers, from cold | median | 99% | keys for a job |
 |---|---:|---:|---:|

@@ -3,23 +3,25 @@
 //! We record each worker's latest time for each step, and take the median. So neither the first
 //! replies nor the last can move the cost, and nor can answering often.
 
-use alloc::{collections::BTreeMap, vec::Vec};
+use alloc::vec::Vec;
 
-use shardproof_accountable::Address;
+use shardproof_accountable::{Address, Id};
 
 use crate::{
     SECOND, Scheduler, Time,
     fleet::Fleet,
     runs::Run,
-    tuning::{REBUILDING, USUAL_LINK},
+    table::Table,
+    tuning::{JITTER, REBUILDING, USUAL_LINK},
     worker::{Owed, Worker},
 };
 
 /// The times of one barrier of one cut.
 #[derive(Default)]
 pub struct Votes {
-    times: BTreeMap<Address, Time>,
-    has_changed: bool,
+    times: Table<Address, Time>,
+    /// How many have been cast since the last count.
+    uncounted: usize,
     median: Option<Time>,
 }
 
@@ -37,19 +39,25 @@ const REBUILT: usize = usize::MAX;
 impl Votes {
     fn cast(&mut self, worker: Address, time: Time) {
         self.times.insert(worker, time);
-        self.has_changed = true;
+        self.uncounted += 1;
     }
 
+    /// A count reads every vote, so it waits until an eighth of them are new.
     fn count(&mut self, fleet: &Fleet) {
-        if !core::mem::take(&mut self.has_changed) {
+        if self.uncounted <= self.times.len() / 8 {
             return;
         }
-        self.times.retain(|worker, _| fleet.workers.contains_key(worker));
-        let is_proven = |(worker, _): &(&Address, &Time)| fleet.is_proven(worker);
+        self.uncounted = 0;
+        let (mut times, mut strangers) = (Vec::new(), Vec::new());
+        self.times.retain(|address, time| {
+            let Some(worker) = fleet.workers.get(address) else { return false };
+            if worker.is_proven() { &mut times } else { &mut strangers }.push(1.max(*time));
+            true
+        });
         // Strangers have no bound on their number, so they vote only if they must.
-        let are_enough = self.times.iter().filter(is_proven).nth(2).is_some();
-        let counted = self.times.iter().filter(|vote| !are_enough || is_proven(vote));
-        let mut times: Vec<_> = counted.map(|(_, &time)| time.max(1)).collect();
+        if times.len() < 3 {
+            times.append(&mut strangers);
+        }
         times.sort_unstable();
         self.median = times.get(times.len().saturating_sub(1) / 2).copied().or(self.median);
     }
@@ -70,10 +78,6 @@ impl Run {
 }
 
 impl Scheduler {
-    pub(crate) fn slowness(&self, address: &Address, worker: &Worker) -> f64 {
-        worker.measured.slowness(self.busy, self.fleet.is_proven(address))
-    }
-
     /// No deadline allows for a worse round trip or link than the operator accepts.
     pub(crate) fn round_trip(&self, worker: &Worker) -> Time {
         worker.measured.round_trip().unwrap_or(Time::MAX).min(self.tuning.acceptable.round_trip)
@@ -87,10 +91,12 @@ impl Scheduler {
 
     /// The charge for giving a chunk to a worker who lacks its keys, on top of the wait. The store is
     /// shared, so a download slows all others, and those that are slow then cause more downloads.
+    /// The smallest costs a request, and room on the worker.
     pub(crate) fn toll(&self, run: &Run, chunk: u32, worker: &Worker) -> Time {
         let lacking =
             run.workload.keys.chunks[chunk as usize].iter().filter(|it| !worker.holds(it));
-        lacking.map(|key| key.bytes).sum::<u64>() * SECOND / self.tuning.acceptable.link_bytes_per_s
+        let link = self.tuning.acceptable.link_bytes_per_s;
+        lacking.map(|key| JITTER.max(key.bytes * SECOND / link)).sum()
     }
 
     /// The worker has just answered, after `took` of computing.
@@ -116,45 +122,52 @@ impl Scheduler {
         }
     }
 
-    pub(crate) fn count_votes(&mut self) {
-        for run in self.runs.values_mut() {
-            let cut = self.cuts.get_mut(&run.workload.keys.cut).expect("a run's cut is kept");
-            // The first few replies are the quickest, and may be garbage.
-            let is_early = run.is_asking && 2 * (run.slots.len() + run.unready()) > run.homes.len();
-            for (barrier, step) in run.workload.steps.iter().enumerate() {
-                let Some(votes) = cut.votes.get_mut(&(barrier, step.estimate)) else { continue };
-                let is_first_count = barrier == 0 && votes.median.is_none();
-                if !(is_early && barrier == run.barrier) {
-                    votes.count(&self.fleet);
-                }
-                let Some(usual) = votes.median else { continue };
-                run.costs[barrier] = Cost { usual, is_timed: true };
-                // These answered before there was anything to compare them with.
-                for (address, &time) in votes.times.iter().filter(|_| is_first_count) {
-                    let worker = self.fleet.workers.get_mut(address).expect("it has a vote");
-                    worker.measured.timed(self.busy, time as f64 / usual as f64);
-                }
-            }
-            if let Some(votes) = cut.votes.get_mut(&(REBUILT, run.workload.steps[0].estimate)) {
+    /// Brings the run's costs up to date.
+    pub(crate) fn count_votes(&mut self, id: Id) {
+        let run = &mut self.runs[&id];
+        let cut = self.cuts.get_mut(&run.workload.keys.cut).expect("a run's cut is kept");
+        let before = run.costs[run.barrier];
+        // The first few replies are the quickest, and may be garbage.
+        let is_early = run.is_asking && 2 * (run.slots.len() + run.unready()) > run.homes.len();
+        for (barrier, step) in run.workload.steps.iter().enumerate() {
+            let Some(votes) = cut.votes.get_mut(&(barrier, step.estimate)) else { continue };
+            let is_first_count = barrier == 0 && votes.median.is_none();
+            if !(is_early && barrier == run.barrier) {
                 votes.count(&self.fleet);
-                run.rebuilding = votes.median;
             }
+            let Some(usual) = votes.median else { continue };
+            run.costs[barrier] = Cost { usual, is_timed: true };
+            // These answered before there was anything to compare them with.
+            for (address, &time) in votes.times.iter().take_while(|_| is_first_count) {
+                self.fleet.workers[address].measured.timed(self.busy, time as f64 / usual as f64);
+            }
+        }
+        if let Some(votes) = cut.votes.get_mut(&(REBUILT, run.workload.steps[0].estimate)) {
+            votes.count(&self.fleet);
+            run.rebuilding = votes.median;
+        }
+        let cost = run.costs[run.barrier];
+        if cost.is_timed != before.is_timed || cost.usual.abs_diff(before.usual) > before.usual / 8
+        {
+            let asked = run.slots.values().flat_map(|slot| &slot.asked);
+            asked.for_each(|(worker, _)| self.fleet.outdate(*worker));
         }
     }
 
-    /// Works out again when each request should be answered.
+    /// Works out again when requests should be answered, for the workers whose books have changed.
     pub(crate) fn forecast(&mut self) {
-        let proven = &self.fleet.standing.proven;
-        for (address, worker) in &mut self.fleet.workers {
-            let slowness = worker.measured.slowness(self.busy, proven.contains_key(address));
+        for address in self.fleet.stale.drain(..) {
+            let Some(worker) = self.fleet.workers.get_mut(&address) else { continue };
+            let slowness = worker.slowness(self.busy);
             for owed in &mut worker.owed {
                 // Nobody waits for a run that is over, but a worker that sits on it is still late.
-                let run = self.runs.get(&owed.run);
-                owed.work =
-                    run.map_or(owed.work, |it| it.work(owed.barrier, owed.rebuilds(), slowness));
-                owed.is_timed = run.is_none_or(|run| run.costs[owed.barrier].is_timed);
+                let Some(run) = self.runs.get(&owed.run) else { continue };
+                owed.work = run.work(owed.barrier, owed.rebuilds(), slowness);
+                owed.is_timed = run.costs[owed.barrier].is_timed;
             }
-            worker.forecast(self.now);
+            worker.forecast();
+            worker.is_stale = false;
+            self.work += worker.owed.len() as u64;
         }
     }
 }

@@ -2,9 +2,12 @@
 //!
 //! Each chunk of a circuit in use is kept on a few workers, so that a hedge seldom waits for a
 //! download. Workers who are near and fast keep more than others. Only a few download at a time, so that a thousand who join do not swamp the store.
+//! A busy circuit gets further copies from placement, which pays for a download once the holders are crowded.
 
-use alloc::{collections::BTreeMap, vec::Vec};
-use core::cmp::Reverse;
+use alloc::{
+    collections::{BTreeMap, VecDeque},
+    vec::Vec,
+};
 
 use rand::RngExt;
 use shardproof_accountable::Address;
@@ -13,15 +16,18 @@ use shardproof_circuit::Digest;
 use crate::{
     Command, Keys, Scheduler, Time,
     costs::Votes,
-    tuning::{CUTS, DOWNLOADS, HALVING_TRIP, ORDER_BYTES, ORDER_TIMEOUT, PREFETCH_PERIOD},
+    table::Table,
+    tuning::{
+        CUTS, DOWNLOADS, HALVING_TRIP, LULL, ORDER_BYTES, ORDER_TIMEOUT, PREFETCH_PERIOD,
+        RETENTION, SMALL_POOL,
+    },
     worker::{Owed, Worker, short},
 };
 
 /// What is kept of a circuit from run to run.
 pub struct Cut {
     pub keys: Keys,
-    /// The chunk of each first key.
-    chunk_of: BTreeMap<u64, u32>,
+    is_in_rota: bool,
     used: Time,
     /// Who last did a heavy step of each chunk, and so has its keys decoded.
     pub last_hands: Vec<Option<Address>>,
@@ -37,33 +43,37 @@ pub struct Prefetch {
     is_downloading: bool,
 }
 
+/// The cuts in use, which take turns, and the workers who have orders.
+#[derive(Default)]
+pub struct Rota {
+    cuts: VecDeque<Digest>,
+    ordered: Vec<Address>,
+    pub next: Time,
+}
+
 impl Cut {
     fn is_held(&self, worker: &Worker, chunk: u32) -> bool {
-        self.keys.chunks[chunk as usize].iter().all(|key| worker.holds(key))
-    }
-
-    /// The chunks whose keys the worker says that it has.
-    pub fn held_by(&self, worker: &Worker) -> Vec<u32> {
-        let mut chunks: Vec<_> = match worker.keys.len() < self.chunk_of.len() {
-            true => worker.keys.iter().filter_map(|key| self.chunk_of.get(key)).copied().collect(),
-            false => (0..self.keys.chunks.len() as u32).collect(),
-        };
-        chunks.retain(|&chunk| self.is_held(worker, chunk));
-        chunks
+        worker.holds_all(&self.keys.chunks[chunk as usize])
     }
 }
 
 impl Scheduler {
     /// These keys will soon be wanted.
     pub fn expect(&mut self, keys: &Keys) {
-        let new = || Cut {
-            keys: keys.clone(),
-            chunk_of: keys.chunks.iter().map(|keys| short(keys[0].digest)).zip(0..).collect(),
-            used: 0,
-            last_hands: vec![None; keys.chunks.len()],
-            votes: BTreeMap::new(),
-        };
-        self.cuts.entry(keys.cut).or_insert_with(new).used = self.now;
+        let cut = self.cuts.entry(keys.cut).or_insert_with(|| {
+            self.fleet.watch(keys);
+            Cut {
+                keys: keys.clone(),
+                is_in_rota: false,
+                used: 0,
+                last_hands: vec![None; keys.chunks.len()],
+                votes: BTreeMap::new(),
+            }
+        });
+        cut.used = self.now;
+        if !core::mem::replace(&mut cut.is_in_rota, true) {
+            self.rota.cuts.push_front(keys.cut);
+        }
     }
 
     /// The worker has ended an order to prefetch. If that failed, it rests until the order's time is up.
@@ -75,61 +85,105 @@ impl Scheduler {
         let workload = &self.runs[&owed.run].workload;
         if let Some(cut) = self.cuts.get_mut(&workload.keys.cut).filter(|_| owed.rank.0) {
             cut.last_hands[owed.chunk as usize] = Some(address);
+            let (key, worker) =
+                (&cut.keys.chunks[owed.chunk as usize][0], &self.fleet.workers[&address]);
+            if worker.holds(key) {
+                self.fleet.list_holder(short(key.digest), address, worker.is_proven());
+            }
         }
     }
 
     pub(crate) fn prefetch(&mut self) {
-        if self.now < self.next_prefetch {
+        if self.now < self.rota.next {
             return;
         }
-        self.next_prefetch = self.now + PREFETCH_PERIOD;
-        for worker in self.fleet.workers.values_mut() {
-            let is_over = worker.prefetch.order.as_ref().is_some_and(|(cut, chunks, until)| {
-                let has_all = || chunks.iter().all(|&chunk| self.cuts[cut].is_held(worker, chunk));
-                self.now > *until || has_all()
+        self.rota.next = self.now + PREFETCH_PERIOD;
+        let mut free = DOWNLOADS;
+        self.rota.ordered.retain(|address| {
+            let Some(worker) = self.fleet.workers.get_mut(address) else { return false };
+            let goes_on = worker.prefetch.order.as_ref().is_some_and(|(cut, chunks, until)| {
+                self.now <= *until && !chunks.iter().all(|&it| self.cuts[cut].is_held(worker, it))
             });
-            if is_over {
-                (worker.prefetch.order, worker.prefetch.is_downloading) = (None, false);
+            if !goes_on {
+                worker.prefetch = Prefetch::default();
+            }
+            free = free.saturating_sub(usize::from(worker.prefetch.is_downloading));
+            goes_on
+        });
+        for _ in 0..self.rota.cuts.len().min(CUTS) {
+            if free == 0 || !self.fleet.has_gathered(self.now) {
+                return;
+            }
+            let id = self.rota.cuts.pop_front().expect("there are so many");
+            let cut = self.cuts.get_mut(&id).expect("cuts are kept");
+            cut.is_in_rota = self.rota.cuts.len() < CUTS || self.now < cut.used + RETENTION;
+            if cut.is_in_rota {
+                self.rota.cuts.push_back(id);
+                free -= self.prefetch_cut(id, free);
             }
         }
-        let mut used: Vec<_> = self.cuts.iter().map(|(&id, cut)| (Reverse(cut.used), id)).collect();
-        used.sort_unstable();
-        used.truncate(if self.fleet.has_gathered(self.now) { CUTS } else { 0 });
-        used.iter().for_each(|&(_, cut)| self.prefetch_cut(cut, used.len() as u64));
     }
 
-    fn prefetch_cut(&mut self, id: Digest, cuts: u64) {
-        let (cut, chunks) = (&self.cuts[&id], self.cuts[&id].keys.chunks.len());
-        let (mut copies, mut wanting, mut free) = (vec![0; chunks], Vec::new(), DOWNLOADS);
-        let pool: Vec<_> = self.fleet.pool(chunks).collect();
+    /// How many of the pool have or await each chunk's keys, and how many chunks each of them has.
+    fn copies(&self, cut: &Cut) -> (Vec<usize>, Table<Address, usize>) {
+        let (mut copies, mut held) = (vec![0; cut.keys.chunks.len()], Table::default());
+        let pool = self.fleet.census.pool_size(copies.len());
+        for (copies, keys) in copies.iter_mut().zip(&*cut.keys.chunks) {
+            for (address, worker) in self.fleet.holders(keys) {
+                *copies += usize::from(worker.place.is_some_and(|place| place < pool));
+                *held.entry(address).or_default() += 1;
+            }
+        }
+        let orders = self.rota.ordered.iter().flat_map(|it| &self.fleet.workers[it].prefetch.order);
+        let ordered = orders.filter(|(of, ..)| *of == cut.keys.cut).flat_map(|(_, all, _)| all);
+        ordered.for_each(|&chunk| copies[chunk as usize] += 1);
+        (copies, held)
+    }
+
+    /// Gives at most so many orders, and returns how many.
+    fn prefetch_cut(&mut self, id: Digest, most: usize) -> usize {
+        let (cut, cuts) = (&self.cuts[&id], self.rota.cuts.len());
+        let (chunks, (mut copies, held)) = (cut.keys.chunks.len(), self.copies(cut));
+        let is_quiet = cuts > CUTS && self.now > cut.used + LULL;
+        let wanted = if is_quiet { self.tuning.key_copies.min(2) } else { self.tuning.key_copies };
+        self.work += copies.iter().sum::<usize>() as u64;
+        // In a small fleet everybody keeps a share. In a large one that would be far more copies.
+        let is_large = self.fleet.census.pool_size(chunks) > chunks + SMALL_POOL;
+        let enough = if is_large { wanted } else { usize::MAX };
+        if copies.iter().all(|&copies| copies >= enough) {
+            return 0;
+        }
+        let drawn = self.fleet.draw_from_pool(chunks, self.rng.random()).take(chunks + SMALL_POOL);
+        let pool = self.fleet.in_pool(chunks, drawn);
         let chunk_bytes = cut.keys.chunks[0].iter().map(|key| key.bytes).sum::<u64>().max(1);
-        let worth = |address: &Address, worker: &Worker| {
+        let worth = |worker: &Worker| {
             let distance = 1.0 + self.round_trip(worker) as f64 / HALVING_TRIP as f64;
-            (1e6 / self.slowness(address, worker) / distance) as usize + 1
+            (1e6 / worker.slowness(self.busy) / distance) as usize + 1
         };
-        let all: usize = pool.iter().map(|(address, worker)| worth(address, worker)).sum();
-        for (address, worker) in pool {
-            let (held, Prefetch { order, is_downloading }) =
-                (cut.held_by(worker), &worker.prefetch);
-            let ordered = order.iter().filter(|(of, ..)| *of == id).flat_map(|(_, all, _)| all);
-            held.iter().chain(ordered).for_each(|&chunk| copies[chunk as usize] += 1);
-            free = free.saturating_sub(usize::from(*is_downloading));
-            let room = (worker.cache_bytes / 2 / cuts / chunk_bytes) as usize;
-            let share = (self.tuning.key_copies * chunks * worth(&address, worker)).div_ceil(all);
-            let lacking = share.min(chunks).min(room).saturating_sub(held.len());
-            wanting.extend((order.is_none() && lacking > 0).then_some((
-                held.len(),
-                address,
-                lacking,
-            )));
+        let all: usize = pool.iter().map(|(_, worker)| worth(worker)).sum();
+        let mut wanting = Vec::new();
+        for (address, worker) in pool.into_iter().filter(|(_, it)| it.prefetch.order.is_none()) {
+            let held = held.get(&address).copied().unwrap_or(0);
+            let room = (worker.cache_bytes / 2 / cuts as u64 / chunk_bytes) as usize;
+            let share = (wanted * chunks * worth(worker)).div_ceil(all);
+            // Where there are more workers than chunks, a run has no use for two on one worker.
+            let lacking =
+                share.min(if is_large { 1 } else { chunks }).min(room).saturating_sub(held);
+            let fullness =
+                if is_large { (worker.keys.len() + 1) * all / worth(worker) } else { held };
+            wanting.extend((lacking > 0).then_some((fullness, address, lacking)));
         }
         wanting.sort_unstable();
-        for (_, address, lacking) in wanting.into_iter().take(free) {
+        let before = self.rota.ordered.len();
+        for (_, address, lacking) in wanting.into_iter().take(most) {
             // Shuffled, so that a lost worker's chunks have their other copies on many machines.
             let shuffle = self.rng.random::<u32>() | 1;
-            let worker = self.fleet.workers.get_mut(&address).expect("it is in the pool");
-            let mut order: Vec<_> =
-                (0..chunks as u32).filter(|&c| !cut.is_held(worker, c)).collect();
+            let worker = &mut self.fleet.workers[&address];
+            let is_lacking = |&c: &u32| copies[c as usize] < enough && !cut.is_held(worker, c);
+            let mut order: Vec<_> = (0..chunks as u32).filter(is_lacking).collect();
+            if order.is_empty() {
+                continue;
+            }
             order.sort_by_key(|&c| (copies[c as usize], (c + 1).wrapping_mul(shuffle)));
             order.truncate(lacking.min(ORDER_BYTES.div_ceil(chunk_bytes) as usize).min(64));
             order.iter().for_each(|&chunk| copies[chunk as usize] += 1);
@@ -137,6 +191,8 @@ impl Scheduler {
             self.commands.push_back(Command::Prefetch { worker: address, keys: keys.collect() });
             worker.prefetch.order = Some((id, order, self.now + ORDER_TIMEOUT));
             worker.prefetch.is_downloading = true;
+            self.rota.ordered.push(address);
         }
+        self.rota.ordered.len() - before
     }
 }

@@ -224,8 +224,10 @@ impl Core {
             let held = self.proving.hold_back(self.ledger.limits().recent_batches);
             self.ledger.hold_back(held);
         }
-        while self.proving.take_news() | (self.now >= self.fleet.scheduler.next_plan()) {
-            self.fleet.plan(&self.proving);
+        while let news = self.proving.take_news()
+            && (!news.is_empty() || self.now >= self.fleet.scheduler.next_plan())
+        {
+            self.fleet.plan(&news, &self.proving);
             self.route();
         }
         self.instruments.iter().for_each(|it| it.observe(self.now, &self.fleet.scheduler));

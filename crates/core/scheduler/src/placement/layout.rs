@@ -4,6 +4,8 @@
 //! A far worker therefore costs its round trip at every barrier, however little it is given. We try
 //! a few limits on the round trip, share the chunks out by speed within each, and keep the quickest.
 //! Only then are chunks matched to the workers who have their keys.
+//!
+//! A fleet much larger than the run is not read whole. Those who have the keys are considered, and some others are drawn.
 
 use alloc::{
     collections::{BTreeMap, BinaryHeap},
@@ -11,9 +13,16 @@ use alloc::{
 };
 use core::cmp::Reverse;
 
+use rand::RngExt;
 use shardproof_accountable::{Address, Id};
 
-use crate::{SECOND, Scheduler, Time, runs::Run, tuning::JITTER, worker::Worker};
+use crate::{
+    SECOND, Scheduler, Time,
+    runs::Run,
+    table::Table,
+    tuning::{DRAWN, JITTER, SMALL_POOL},
+    worker::Worker,
+};
 
 /// One chunk in this many may be a stranger's trial.
 const CHUNKS_PER_TRIAL: usize = 16;
@@ -55,8 +64,6 @@ struct Lane<'a> {
     slowness: f64,
     /// Other runs' work, and the delay that its record promises.
     load: Time,
-    /// The chunks whose keys it has.
-    keys: Vec<u32>,
     quota: usize,
     given: usize,
 }
@@ -106,9 +113,16 @@ impl Job {
 
 impl Scheduler {
     pub(super) fn lay_out(&mut self, id: Id) {
-        self.fleet.review(self.now);
-        let run = &self.runs[&id];
-        let (mut lanes, chunks) = (self.lanes(run), run.homes.len());
+        let chunks = self.runs[&id].homes.len();
+        // A new leader's census may be older than most of its workers.
+        let counted = self.fleet.census.pool_size(usize::MAX);
+        if counted <= chunks + SMALL_POOL
+            || self.runs[&id].is_resumed && self.fleet.census.has_missed_some
+        {
+            self.take_census();
+        }
+        let (lot, run) = (self.rng.random(), &self.runs[&id]);
+        let mut lanes = self.lanes(run, lot);
         let steps = &run.workload.steps[run.barrier..];
         let job = Job {
             steps: run.costs[run.barrier..].iter().map(|cost| cost.usual).collect(),
@@ -119,13 +133,17 @@ impl Scheduler {
         let mut reaches: Vec<_> = lanes.iter().map(|lane| lane.round_trip).collect();
         reaches.sort_unstable();
         // While jobs queue, the fleet's output counts for more than the time of this one.
-        let is_queue = self.runs.values().any(|it| it.is_acknowledged && !it.is_admitted);
+        let is_queue = self.admission.waiting_jobs > 0;
         let tenths = if self.tuning.spread || is_queue { 10..=10 } else { 2..=10 };
         let reaches =
             tenths.filter_map(|tenth| reaches.get((reaches.len() * tenth).div_ceil(10).max(1) - 1));
         let plans = reaches.map(|&reach| job.quotas(&lanes, chunks, reach));
         let plans = plans.map(|quotas| (job.duration(&lanes, &quotas), quotas));
-        let (duration, quotas) = plans.min_by_key(|(duration, _)| *duration).unwrap_or_default();
+        // A worker that is late or lies costs more the more chunks it has, so a close call goes to the wider plan.
+        let exposure =
+            |quotas: &[usize]| quotas.iter().max().map_or(0, |&it| it as Time) * job.chunk / 4;
+        let best = plans.min_by_key(|(duration, quotas)| duration + exposure(quotas));
+        let (duration, quotas) = best.unwrap_or_default();
 
         let mut layout = Layout { duration, ..Layout::default() };
         let mut level = 0;
@@ -146,46 +164,61 @@ impl Scheduler {
         let homes = self
             .match_chunks(run, &mut lanes, |it| job.finish(it, it.given + 1).max(level) + far(it));
         if !run.is_resumed && self.tuning.placement.is_none() {
-            layout.trials = self.trials(&lanes, chunks);
+            layout.trials = self.trials(run, &lanes);
         }
 
-        let run = self.runs.get_mut(&id).expect("it is live");
-        for (chunk, home) in (0..).zip(&homes).filter(|_| run.is_resumed) {
-            let worker = home.and_then(|home| self.fleet.workers.get_mut(&home));
-            let part = worker.and_then(|worker| worker.parts.get_mut(&id));
-            if let Some(part) = part.filter(|part| part.claims.contains(&chunk)) {
+        self.work += (lanes.len() + chunks) as u64;
+        let run = &mut self.runs[&id];
+        for (chunk, home) in (0..).zip(homes) {
+            run.set_home(chunk, home);
+            let part = home.map(|home| self.fleet.part(home, id));
+            if let Some(part) = part.filter(|it| run.is_resumed && it.claims.contains(&chunk)) {
                 part.chunks.insert(chunk);
             }
         }
-        (run.homes, run.layout) = (homes, Some(layout));
+        run.layout = Some(layout);
     }
 
-    fn lanes(&self, run: &Run) -> Vec<Lane<'_>> {
-        let mut loads = BTreeMap::<Address, Time>::new();
-        // Workers serve this run before those with a later turn.
-        let ahead = self.runs.values().filter(|it| it.turn.end <= run.turn.end);
-        for other in ahead.filter(|it| it.layout.is_some() && self.now < it.active_at + DORMANT) {
-            let (open, later) =
-                (other.costs[other.barrier].usual, other.cost_from(other.barrier + 1));
-            for (chunk, home) in (0..).zip(&other.homes) {
-                let is_open = !other.is_acknowledged || other.slots.contains_key(&chunk);
-                home.iter().for_each(|&home| {
-                    *loads.entry(home).or_default() += later + Time::from(is_open) * open
-                });
-            }
-        }
-        let cut = &self.cuts[&run.workload.keys.cut];
-        let lane = |(address, worker): (Address, _)| {
-            let (slowness, load) = (self.slowness(&address, worker), loads.get(&address).copied());
-            let record = worker.lateness + worker.measured.penalty(self.now);
-            let load = (load.unwrap_or(0) as f64 * slowness) as Time + record;
-            let (round_trip, keys) = (self.round_trip(worker), cut.held_by(worker));
-            Lane { address, worker, round_trip, slowness, load, keys, quota: 0, given: 0 }
-        };
+    fn lanes(&self, run: &Run, lot: u64) -> Vec<Lane<'_>> {
+        let (fleet, chunks) = (&self.fleet, run.homes.len());
         // A new leader does not know which strangers an earlier one had chosen.
-        let takes_all = self.tuning.spread || run.is_resumed;
-        let pool = self.fleet.pool(if takes_all { usize::MAX } else { run.homes.len() });
-        pool.filter(|(address, _)| !run.set_aside.contains(address)).map(lane).collect()
+        let size = if self.tuning.spread || run.is_resumed { usize::MAX } else { chunks };
+        // A lone job leaves the leader time to look further for the best workers.
+        let drawn = chunks * if self.admission.is_shared() { 1 } else { 4 } + SMALL_POOL;
+        let considered = if fleet.census.pool_size(size) <= drawn || self.tuning.spread {
+            fleet.in_pool(size, fleet.pool(size))
+        } else {
+            let each = (2 * DRAWN).max(drawn / chunks);
+            let holders =
+                run.workload.keys.chunks.iter().flat_map(|it| fleet.listed(it).take(each));
+            let members = fleet.members.get(&run.workload.job.run).into_iter().flatten();
+            let earlier = members.chain(run.homes.iter().flatten()).copied();
+            let newcomers = fleet.line().take(chunks.div_ceil(CHUNKS_PER_TRIAL));
+            let others = fleet.draw_from_pool(size, lot).take(drawn);
+            fleet.in_pool(size, holders.chain(earlier).chain(newcomers).chain(others))
+        };
+        let lanes = considered.into_iter().filter(|(address, _)| !run.set_aside.contains(address));
+        let lanes = lanes.map(|(address, worker)| {
+            let (slowness, round_trip) = (worker.slowness(self.busy), self.round_trip(worker));
+            let record = self.lateness(worker) + worker.measured.penalty(self.now);
+            let load = (self.load_before(run, &address, worker) as f64 * slowness) as Time + record;
+            Lane { address, worker, round_trip, slowness, load, quota: 0, given: 0 }
+        });
+        lanes.collect()
+    }
+
+    /// What the worker has left of the runs that it serves before this one, at the usual speed.
+    fn load_before(&self, run: &Run, address: &Address, worker: &Worker) -> Time {
+        let others = worker.parts.keys().filter_map(|id| self.runs.get(id));
+        let ahead = others.filter(|it| it.turn.end <= run.turn.end && it.layout.is_some());
+        let loads = ahead.filter(|it| self.now < it.active_at + DORMANT).map(|other| {
+            let held = other.held_by(address);
+            let owed = worker.owed.iter().filter(|owed| owed.run == other.workload.job.run);
+            let open = if other.is_acknowledged { owed.count() } else { held };
+            held as Time * other.cost_from(other.barrier + 1)
+                + open as Time * other.costs[other.barrier].usual
+        });
+        loads.sum()
     }
 
     /// Returns each chunk's home. `cost` is that of one more chunk on a lane.
@@ -196,10 +229,14 @@ impl Scheduler {
         cost: impl Fn(&Lane) -> Time,
     ) -> Vec<Option<Address>> {
         let (id, chunks) = (run.workload.job.run, run.homes.len());
-        let lane_of: BTreeMap<_, _> = lanes.iter().map(|lane| lane.address).zip(0..).collect();
-        let (mut holders, mut claimants) = (vec![Vec::new(); chunks], vec![Vec::new(); chunks]);
+        let lane_of: Table<_, usize> = lanes.iter().map(|lane| lane.address).zip(0..).collect();
+        let keys = &run.workload.keys.chunks;
+        let holders = keys.iter().map(|keys| {
+            let listed = self.fleet.listed(keys).filter_map(|it| lane_of.get(&it).copied());
+            Vec::from_iter(listed.filter(|&at| lanes[at].worker.holds_all(&keys[1..])))
+        });
+        let (holders, mut claimants) = (Vec::from_iter(holders), vec![Vec::new(); chunks]);
         for (at, lane) in lanes.iter().enumerate() {
-            lane.keys.iter().for_each(|&chunk| holders[chunk as usize].push(at));
             for &chunk in lane.worker.part(id).iter().flat_map(|part| &part.claims) {
                 claimants.get_mut(chunk as usize).into_iter().for_each(|all| all.push(at));
             }
@@ -229,7 +266,9 @@ impl Scheduler {
             give(lanes, chunk, last.filter(|&at| lanes[at].given < lanes[at].quota))
         });
         let has_room = |lanes: &[Lane], at: usize| lanes[at].given < lanes[at].quota;
-        left.sort_by_key(|&chunk| holders[chunk].iter().filter(|&&at| has_room(lanes, at)).count());
+        left.sort_by_cached_key(|&chunk| {
+            holders[chunk].iter().filter(|&&at| has_room(lanes, at)).count()
+        });
         left.retain(|&chunk| {
             let holders = holders[chunk].iter().copied().filter(|&at| has_room(lanes, at));
             give(lanes, chunk, holders.max_by_key(|&at| lanes[at].quota - lanes[at].given))
@@ -237,14 +276,26 @@ impl Scheduler {
 
         // The rest wait for a download, or crowd a worker that has their keys.
         let mut fetching = vec![0; lanes.len()];
+        let bytes = |chunk: usize| keys[chunk].iter().map(|key| key.bytes).sum::<u64>();
+        let cold =
+            |lane: &Lane, fetching| cost(lane) + self.download(lane.worker, fetching + bytes(0));
+        let mut quickest: BinaryHeap<_> =
+            lanes.iter().enumerate().map(|(at, lane)| Reverse((cold(lane, 0), at))).collect();
         for chunk in left {
-            let bytes: u64 = run.workload.keys.chunks[chunk].iter().map(|key| key.bytes).sum();
-            let offer = |(at, lane): (usize, &Lane)| {
-                let toll = self.toll(run, chunk as u32, lane.worker);
-                let fetched = if toll == 0 { 0 } else { fetching[at] + bytes };
-                (cost(lane) + toll + self.download(lane.worker, fetched), at, fetched)
+            // Costs only rise, so an entry need be right only once it is at the top.
+            while let Some(mut top) = quickest.peek_mut()
+                && let cost = cold(&lanes[top.0.1], fetching[top.0.1])
+                && cost != top.0.0
+            {
+                top.0.0 = cost;
+            }
+            let offer = |at: usize| {
+                let toll = self.toll(run, chunk as u32, lanes[at].worker);
+                let fetched = if toll == 0 { 0 } else { fetching[at] + bytes(chunk) };
+                (cost(&lanes[at]) + toll + self.download(lanes[at].worker, fetched), at, fetched)
             };
-            if let Some((_, at, fetched)) = lanes.iter().enumerate().map(offer).min() {
+            let choices = holders[chunk].iter().copied().chain(quickest.peek().map(|top| top.0.1));
+            if let Some((_, at, fetched)) = choices.map(offer).min() {
                 fetching[at] = fetching[at].max(fetched);
                 give(lanes, chunk, Some(at));
             }
@@ -252,17 +303,16 @@ impl Scheduler {
         homes
     }
 
-    fn trials(&self, lanes: &[Lane], chunks: usize) -> BTreeMap<u32, Address> {
-        let mut trials = BTreeMap::new();
-        let strangers =
-            lanes.iter().filter(|it| it.given == 0 && !self.fleet.is_proven(&it.address));
+    fn trials(&self, run: &Run, lanes: &[Lane]) -> BTreeMap<u32, Address> {
+        let (keys, mut trials) = (&run.workload.keys.chunks, BTreeMap::new());
+        let strangers = lanes.iter().filter(|it| it.given == 0 && !it.worker.is_proven());
         for lane in strangers.filter(|lane| lane.worker.owed.is_empty()) {
             let has_waited = self.now > lane.worker.waiting_since + TRIAL_PATIENCE;
-            let mut choices =
-                lane.keys.iter().copied().chain((0..chunks as u32).filter(|_| has_waited));
-            let chunk = choices.find(|chunk| !trials.contains_key(chunk));
+            let mut free = (0..keys.len() as u32).filter(|chunk| !trials.contains_key(chunk));
+            let held = free.clone().find(|&chunk| lane.worker.holds_all(&keys[chunk as usize]));
+            let chunk = held.or_else(|| free.next().filter(|_| has_waited));
             trials.extend(chunk.map(|chunk| (chunk, lane.address)));
-            if trials.len() >= chunks.div_ceil(CHUNKS_PER_TRIAL) {
+            if trials.len() >= keys.len().div_ceil(CHUNKS_PER_TRIAL) {
                 break;
             }
         }

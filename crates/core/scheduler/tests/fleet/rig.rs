@@ -68,6 +68,9 @@ pub struct Sent {
     pub priority: u64,
 }
 
+/// What the scheduler is told of when it changes.
+type State = (u32, usize, bool, usize);
+
 pub struct Rig {
     pub scheduler: Scheduler,
     pub now: Time,
@@ -82,6 +85,7 @@ pub struct Rig {
     pub ended: Vec<(u64, Time)>,
     /// Those who were named as late with an answer.
     pub late: BTreeSet<Address>,
+    states: BTreeSet<(Id, State)>,
 }
 
 impl Job {
@@ -113,6 +117,7 @@ impl Rig {
             commands: Vec::new(),
             ended: Vec::new(),
             late: BTreeSet::new(),
+            states: BTreeSet::new(),
         }
     }
 
@@ -259,14 +264,20 @@ impl Rig {
         for (_, job) in self.jobs.extract_if(.., |_, job| job.barrier == STEPS.len()) {
             self.ended.push((job.workload.job.batch, self.now));
         }
-        let demands = self.jobs.values().map(|job| {
+        // As in the coordinator, an answer is no news.
+        let state = |it: &Job| (it.attempt, it.barrier, it.is_acknowledged, it.set_aside.len());
+        let states = self.jobs.iter().map(|(run, job)| (*run, state(job))).collect();
+        let before = std::mem::replace(&mut self.states, states);
+        let news: Vec<_> = before.symmetric_difference(&self.states).map(|(run, _)| *run).collect();
+        let demand = |run| {
+            let job = self.jobs.get(&run)?;
             let want = |&chunk: &u32| Want {
                 chunk,
                 request: job.request(chunk),
                 signer: job.signers[chunk as usize],
             };
             let wanted = job.wanted.iter().map(want).collect();
-            Demand {
+            Some(Demand {
                 workload: &job.workload,
                 slice_bytes: &job.slice_bytes,
                 is_acknowledged: job.is_acknowledged,
@@ -274,9 +285,9 @@ impl Rig {
                 attempt: job.attempt,
                 question: Some(Question { barrier: job.barrier, is_repeat: job.is_repeat, wanted }),
                 set_aside: &job.set_aside,
-            }
-        });
-        self.scheduler.plan(&demands.collect::<Vec<_>>(), self.suspects.clone());
+            })
+        };
+        self.scheduler.plan(&news, demand, self.suspects.clone());
         while let Some(command) = self.scheduler.next_command() {
             match command {
                 Command::Ask { worker, run, chunk, request, priority, .. } => {

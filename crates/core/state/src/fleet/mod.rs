@@ -181,11 +181,11 @@ impl Fleet {
         }
     }
 
-    /// Has the scheduler read what the runs want.
-    pub(crate) fn plan(&mut self, proving: &Proving) {
+    /// Has the scheduler read the runs that have news, and do what is due.
+    pub(crate) fn plan(&mut self, news: &[Id], proving: &Proving) {
         self.scheduler.hold_strangers(proving.is_flooded());
         let suspects = proving.suspects().chain(self.condemned.iter().copied()).collect();
-        let plan = || self.scheduler.plan(&proving.demands(), suspects);
+        let plan = || self.scheduler.plan(news, |run| proving.demand(run), suspects);
         if let Err(panic) = panic::catch_unwind(panic::AssertUnwindSafe(plan)) {
             let _handling = self.scheduler.serving().map(Handling);
             panic::resume_unwind(panic);

@@ -154,7 +154,7 @@ impl Proving {
     }
 
     fn review_runs(&mut self) {
-        self.has_news = true;
+        self.news.extend(self.runs.keys());
         for id in Vec::from_iter(self.runs.keys().copied()) {
             self.with_run(id, |_| ());
         }

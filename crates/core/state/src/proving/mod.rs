@@ -128,7 +128,8 @@ pub struct Proving {
     rng: ChaCha12Rng,
     journals: BTreeMap<Id, Journal>,
     runs: BTreeMap<Id, Live>,
-    has_news: bool,
+    /// The runs that the scheduler should read again at once.
+    news: Vec<Id>,
     verdicts: Verdicts,
     convicts: BTreeSet<Address>,
     /// Liars whose evidence a task is storing, and the tasks that found the same liars meanwhile.
@@ -185,7 +186,7 @@ impl Proving {
             events: strays.map(|deletes| Event::Commit(deletes.collect())).chain(ended).collect(),
             journals,
             runs: BTreeMap::new(),
-            has_news: false,
+            news: Vec::new(),
             convicts: verdicts.convicts.iter().copied().map(Convict::worker).collect(),
             filing: BTreeMap::new(),
             behind_filing: Vec::new(),
@@ -219,9 +220,8 @@ impl Proving {
         self.events.pop_front()
     }
 
-    /// Whether the scheduler should read the runs again at once.
-    pub(crate) fn take_news(&mut self) -> bool {
-        std::mem::take(&mut self.has_news)
+    pub(crate) fn take_news(&mut self) -> Vec<Id> {
+        std::mem::take(&mut self.news)
     }
 
     /// Makes a move whose wait is over.

@@ -42,8 +42,6 @@ impl Saved {
 /// A run that has not ended, or whose blame has not.
 pub struct Live {
     pub run: Run,
-    /// Higher for each run that begins.
-    arrival: u64,
     pub places: Places,
     /// The chunks whose slices this leader has copied.
     pub spares: BTreeSet<u32>,
@@ -149,7 +147,7 @@ impl Proving {
     /// Stops the workers' part in a run. Blame that has begun is finished, or a liar could escape
     /// by the job's being cancelled.
     pub fn release(&mut self, id: Id) {
-        self.has_news = true;
+        self.news.push(id);
         self.runs.entry(id).and_modify(|live| live.is_over = true);
         self.with_run(id, |_| ());
         self.forget_if_over(id);
@@ -162,22 +160,24 @@ impl Proving {
         }
     }
 
-    /// What every run wants of the workers, in the order in which they began.
+    /// What a run wants of the workers, unless their part in it is over.
+    pub fn demand(&self, id: Id) -> Option<Demand<'_>> {
+        let Live { run, workload, slice_bytes, is_resumed, excluded, .. } =
+            self.runs.get(&id).filter(|live| !live.is_over)?;
+        Some(Demand {
+            workload,
+            slice_bytes,
+            is_acknowledged: run.is_acknowledged(),
+            is_resumed: *is_resumed,
+            attempt: run.journal().attempt(),
+            question: run.question(),
+            set_aside: excluded.as_ref().unwrap_or(run.set_aside()),
+        })
+    }
+
+    /// The same for every run.
     pub fn demands(&self) -> Vec<Demand<'_>> {
-        let mut runs: Vec<_> = self.runs.values().filter(|live| !live.is_over).collect();
-        runs.sort_unstable_by_key(|live| live.arrival);
-        let demands = runs.into_iter().map(
-            |Live { run, workload, slice_bytes, is_resumed, excluded, .. }| Demand {
-                workload,
-                slice_bytes,
-                is_acknowledged: run.is_acknowledged(),
-                is_resumed: *is_resumed,
-                attempt: run.journal().attempt(),
-                question: run.question(),
-                set_aside: excluded.as_ref().unwrap_or(run.set_aside()),
-            },
-        );
-        demands.collect()
+        self.runs.keys().filter_map(|&id| self.demand(id)).collect()
     }
 
     /// A wanted request, with its sources, attempt and barrier.
@@ -267,7 +267,6 @@ impl Proving {
         let live = Live {
             slice_bytes: (0..assignment.chunks()).map(|chunk| places.slice_bytes(chunk)).collect(),
             run,
-            arrival: self.runs.values().map(|other| other.arrival + 1).max().unwrap_or(0),
             places,
             spares: BTreeSet::new(),
             workload,
@@ -283,7 +282,7 @@ impl Proving {
             blaming_since: None,
             longest_blame: 0,
         };
-        self.has_news = true;
+        self.news.push(live.workload.job.run);
         self.runs.entry(live.workload.job.run).insert_entry(live).into_mut()
     }
 
@@ -291,7 +290,7 @@ impl Proving {
         let live = self.runs.get_mut(&id).expect("it was just called");
         let repeat = live.is_over.then(|| live.run.question()).flatten().filter(|it| it.is_repeat);
         repeat.into_iter().flat_map(|it| it.wanted).for_each(|want| live.run.give_up(want.chunk));
-        self.has_news |= live.run.take_news();
+        self.news.extend(live.run.take_news().then_some(id));
         live.excluded = self.benched.get(&live.places.spec.cut).map(|it| it | live.run.set_aside());
         match (live.run.is_blaming(), live.blaming_since) {
             (true, None) => {

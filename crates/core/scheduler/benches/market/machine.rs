@@ -1,0 +1,54 @@
+//! A worker, as the lab's scale model has it: two lanes that share one processor.
+
+use std::collections::HashMap;
+
+use shardproof_accountable::{Address, Id};
+use shardproof_circuit::Digest;
+use shardproof_scheduler::{Key, MILLISECOND, Time};
+
+/// A request that a machine has received.
+pub struct Task {
+    pub request: Digest,
+    pub run: Id,
+    pub chunk: u32,
+    pub barrier: usize,
+    pub priority: u64,
+    pub keys: Vec<Key>,
+}
+
+#[derive(Default)]
+pub struct Machine {
+    pub address: Address,
+    pub speed: f64,
+    pub round_trip: Time,
+    pub link_bytes_per_s: u64,
+    pub link_free: Time,
+    pub frozen_until: Time,
+    /// With whether each has arrived.
+    pub keys: HashMap<Digest, bool>,
+    pub fetches: usize,
+    pub prefetch: Vec<Key>,
+    pub warm: HashMap<Id, Vec<u32>>,
+    pub queue: Vec<Task>,
+    /// For field work and for MSMs, each with its end.
+    pub running: [Option<(Digest, Time)>; 2],
+}
+
+impl Machine {
+    /// Its address starts with its number.
+    pub fn new(number: usize, born: Time) -> Self {
+        let speed = [1.0, 0.6, 0.3][[10, 17].partition_point(|&end| end <= number * 7 % 20)];
+        let speed = speed / [1.0, 0.9, 1.1, 1.0, 1.25, 0.95, 1.0, 1.1, 0.9, 1.0, 1.7][number % 11];
+        let site = [5, 8].partition_point(|&end| end <= (number + number / 20) % 10);
+        let (round_trip_ms, mbit) = [(20, 500), (80, 100), (180, 500)][site];
+        let mut address = Address::default();
+        address.0[..8].copy_from_slice(&(number as u64).to_le_bytes());
+        address.0[8..16].copy_from_slice(&born.to_le_bytes());
+        let (round_trip, link_bytes_per_s) = (round_trip_ms * MILLISECOND, mbit * 125_000);
+        Self { address, speed, round_trip, link_bytes_per_s, ..Self::default() }
+    }
+
+    pub fn number(address: Address) -> usize {
+        u64::from_le_bytes(address.0.as_chunks().0[0]) as usize
+    }
+}

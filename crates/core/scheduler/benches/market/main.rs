@@ -1,0 +1,84 @@
+//! The scheduler alone under a market's load, in virtual time: how busy it keeps a fleet, and what
+//! that costs its own thread. Nothing is proved, so a thousand workers take seconds.
+//!
+//! `cargo bench -p shardproof-scheduler -- [PART OF A NAME] [SEED]`
+
+mod machine;
+mod world;
+
+use shardproof_scheduler::{MILLISECOND, SECOND, Time};
+
+use self::world::World;
+
+/// A fleet and its traffic.
+#[derive(Clone, Copy)]
+struct Scene {
+    name: &'static str,
+    workers: usize,
+    tenants: usize,
+    /// Tenants take them in turn. Every second one has 256 chunks, and the rest 1 to 128.
+    circuits: usize,
+    /// So many jobs are kept in flight,
+    in_flight: usize,
+    /// and so many more arrive in a second.
+    rate: f64,
+    /// The time between two workers' standing still, and between two machines' being replaced.
+    fault_gap: Option<Time>,
+    /// Its second half is measured.
+    length: Time,
+}
+
+const LONE: Scene = Scene {
+    name: "lone-128",
+    workers: 128,
+    tenants: 1,
+    circuits: 1,
+    in_flight: 1,
+    rate: 0.0,
+    fault_gap: None,
+    length: 240 * SECOND,
+};
+const BACKLOG: Scene = Scene { name: "backlog-128", tenants: 8, in_flight: 32, ..LONE };
+const STREAM: Scene =
+    Scene { name: "stream-1000", workers: 1000, tenants: 64, in_flight: 0, rate: 5.0, ..LONE };
+const MARKET: Scene =
+    Scene { name: "market-1000", circuits: 64, rate: 8.0, length: 600 * SECOND, ..STREAM };
+const SCENES: [Scene; 11] = [
+    LONE,
+    BACKLOG,
+    Scene { name: "faults-128", in_flight: 0, rate: 0.55, fault_gap: Some(4 * SECOND), ..BACKLOG },
+    Scene { name: "overload-128", tenants: 64, in_flight: 1000, ..LONE },
+    Scene { name: "market-250", workers: 250, tenants: 16, circuits: 16, rate: 2.0, ..STREAM },
+    Scene { name: "lone-1000", workers: 1000, ..LONE },
+    Scene { name: "backlog-1000", workers: 1000, tenants: 64, in_flight: 256, ..LONE },
+    STREAM,
+    MARKET,
+    Scene { name: "faults-1000", fault_gap: Some(500 * MILLISECOND), ..MARKET },
+    Scene { name: "stream-4000", workers: 4000, ..STREAM },
+];
+
+fn main() {
+    let mut args = std::env::args().skip(1).filter(|arg| !arg.starts_with('-'));
+    let part = args.next().unwrap_or_default();
+    let seed = args.next().map_or(0, |seed| seed.parse().expect("a seed is a number"));
+    for scene in SCENES.into_iter().filter(|scene| scene.name.contains(&part)) {
+        let mut tally = World::new(scene, seed).play();
+        tally.latencies.sort_unstable();
+        let (jobs, span) = (tally.latencies.len() as f64, (scene.length / 2) as f64);
+        let latency = |share: f64| {
+            tally.latencies.get((jobs * share) as usize).map_or(f64::NAN, |&it| it as f64 / 1e6)
+        };
+        println!(
+            "{:13} {:5.2} jobs/s, median {:5.1} s, 99% {:5.1} s, {:4.1}% busy, {:4.1}% hedged; \
+             a job: {:5.1} downloads, {:6.1} ms of scheduling",
+            scene.name,
+            jobs * 1e6 / span,
+            latency(0.5),
+            latency(0.99),
+            100.0 * tally.busy as f64 / span / scene.workers as f64,
+            100.0 * tally.hedges as f64 / tally.requests as f64,
+            tally.downloads as f64 / jobs,
+            tally.scheduling.as_secs_f64() * 1e3 / jobs,
+        );
+    }
+}

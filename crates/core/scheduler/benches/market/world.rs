@@ -1,0 +1,373 @@
+//! Jobs, machines and the store, around one scheduler.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::{Duration, Instant},
+};
+
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use shardproof_accountable::{Address, Id, JobName, Question, Want};
+use shardproof_circuit::Digest;
+use shardproof_scheduler::{
+    Command, Demand, HandedBack, Key, Keys, MILLISECOND, Newcomer, SECOND, Scheduler, Standing,
+    Step, Time, Tuning, Usage, Workload,
+};
+
+use crate::{
+    Scene,
+    machine::{Machine, Task},
+};
+
+/// Of a chunk of 2^17 rows on a fast machine of two cores, and whether each has an MSM.
+const STEPS: [(Time, bool); 10] = [
+    (90_000, true),
+    (57_000, true),
+    (18_000, false),
+    (21_000, false),
+    (30_000, false),
+    (6_000, false),
+    (1_500, false),
+    (1_500, false),
+    (15_000, true),
+    (60_000, true),
+];
+const REBUILDING: Time = 36 * MILLISECOND;
+const KEY_BYTES: u64 = 46 << 17;
+/// For each worker: 900 MB/s for 128.
+const STORE_BYTES_PER_S: u64 = 7_000_000;
+/// From a barrier's last answer until the next is asked.
+const GAP: Time = 100 * MILLISECOND;
+const FETCHES_AT_ONCE: usize = 3;
+const PAUSE: Time = 10 * SECOND;
+
+type Event = Box<dyn FnOnce(&mut World)>;
+
+#[derive(Default)]
+pub struct Tally {
+    pub latencies: Vec<Time>,
+    pub busy: Time,
+    pub requests: u64,
+    pub hedges: u64,
+    pub downloads: u64,
+    /// Real time, in the scheduler and in telling it what the runs want.
+    pub scheduling: Duration,
+}
+
+struct Job {
+    workload: Workload,
+    slice_bytes: Vec<u64>,
+    due: Time,
+    barrier: usize,
+    wanted: BTreeSet<u32>,
+    signers: Vec<Option<Address>>,
+    helpers: BTreeSet<Address>,
+}
+
+pub struct World {
+    scene: Scene,
+    scheduler: Scheduler,
+    now: Time,
+    /// Traffic is drawn apart, so that it is the same whatever the scheduler does.
+    traffic: ChaCha8Rng,
+    rng: ChaCha8Rng,
+    events: BTreeMap<(Time, u64), Event>,
+    count: u64,
+    machines: Vec<Machine>,
+    circuits: Vec<Keys>,
+    jobs: BTreeMap<Id, Job>,
+    news: Vec<Id>,
+    store_free: Time,
+    tally: Tally,
+}
+
+fn digest(of: u128, first: usize, second: u32) -> Digest {
+    let name = (of as u64) << 24 | (first as u64) << 16 | u64::from(second);
+    Digest(std::array::from_fn(|at| name.to_le_bytes()[at % 8]))
+}
+
+impl Job {
+    fn request(&self, chunk: u32) -> Digest {
+        digest(u128::from_be_bytes(self.workload.job.run.0), self.barrier, chunk)
+    }
+
+    fn demand(&self) -> Demand<'_> {
+        static NOBODY: BTreeSet<Address> = BTreeSet::new();
+        let want = |&chunk: &u32| Want {
+            chunk,
+            request: self.request(chunk),
+            signer: self.signers[chunk as usize],
+        };
+        let wanted: Vec<_> = self.wanted.iter().map(want).collect();
+        let question = Question { barrier: self.barrier, is_repeat: false, wanted };
+        Demand {
+            workload: &self.workload,
+            slice_bytes: &self.slice_bytes,
+            is_acknowledged: true,
+            is_resumed: false,
+            attempt: 1,
+            question: Some(question).filter(|it| !it.wanted.is_empty()),
+            set_aside: &NOBODY,
+        }
+    }
+}
+
+impl World {
+    pub fn new(scene: Scene, seed: u8) -> Self {
+        let circuit = |number: u128| {
+            let chunks = if number.is_multiple_of(2) { 256 } else { 1 << (number / 2 % 8) };
+            let key = |kind, chunk| Key { digest: digest(number, kind, chunk), bytes: KEY_BYTES };
+            let chunks = (0..chunks).map(|chunk| vec![key(0, chunk), key(1, chunk)]).collect();
+            Keys { cut: digest(number, 2, 0), chunks }
+        };
+        Self {
+            scene,
+            scheduler: Scheduler::new(0, Tuning::default(), [seed; 32], Standing::default()),
+            now: 0,
+            traffic: ChaCha8Rng::seed_from_u64(seed.into()),
+            rng: ChaCha8Rng::from_seed([seed; 32]),
+            events: BTreeMap::new(),
+            count: 0,
+            machines: (0..scene.workers).map(|number| Machine::new(number, 0)).collect(),
+            circuits: (0..scene.circuits as u128).map(circuit).collect(),
+            jobs: BTreeMap::new(),
+            news: Vec::new(),
+            store_free: 0,
+            tally: Tally::default(),
+        }
+    }
+
+    pub fn play(mut self) -> Tally {
+        (0..self.scene.workers).for_each(|number| self.join(number));
+        (0..self.scene.in_flight).for_each(|_| self.at(SECOND, Self::submit));
+        self.at(SECOND, Self::arrive);
+        self.at(SECOND, Self::strike);
+        self.at(self.scene.length / 2, |world| world.tally = Tally::default());
+        while self.now < self.scene.length {
+            self.now += MILLISECOND;
+            self.scheduler.at(self.now);
+            while let Some(event) = self.events.first_entry().filter(|it| it.key().0 <= self.now) {
+                event.remove()(&mut self);
+            }
+            if !self.news.is_empty() || self.now >= self.scheduler.next_plan() {
+                let start = Instant::now();
+                let demand = |run| self.jobs.get(&run).map(Job::demand);
+                self.scheduler.plan(&self.news, demand, BTreeSet::new());
+                self.news.clear();
+                self.tally.scheduling += start.elapsed();
+            }
+            while let Some(command) = self.scheduler.next_command() {
+                self.obey(command);
+            }
+        }
+        self.tally
+    }
+
+    fn at(&mut self, time: Time, event: impl FnOnce(&mut Self) + 'static) {
+        self.count += 1;
+        self.events.insert((time, self.count), Box::new(event));
+    }
+
+    /// It happens once the machine runs, unless that has been replaced.
+    fn on(&mut self, worker: Address, time: Time, event: impl FnOnce(&mut Self, usize) + 'static) {
+        self.at(time, move |world| {
+            let number = Machine::number(worker);
+            match &world.machines[number] {
+                it if it.address != worker => {}
+                it if it.frozen_until > world.now => world.on(worker, it.frozen_until, event),
+                _ => event(world, number),
+            }
+        });
+    }
+
+    /// A message, either way.
+    fn post(&mut self, worker: Address, event: impl FnOnce(&mut Self, usize) + 'static) {
+        self.on(worker, self.now + self.machines[Machine::number(worker)].round_trip / 2, event);
+    }
+
+    fn tell<T>(&mut self, call: impl FnOnce(&mut Scheduler) -> T) -> T {
+        let (start, answer) = (Instant::now(), call(&mut self.scheduler));
+        self.tally.scheduling += start.elapsed();
+        answer
+    }
+
+    fn join(&mut self, number: usize) {
+        let worker = self.machines[number].address;
+        let newcomer = Newcomer { threads: 2, cache_bytes: 16 << 30, ..Newcomer::default() };
+        self.tell(|it| it.join(worker, newcomer)).expect("there is room");
+        self.post(worker, Self::beat);
+    }
+
+    fn beat(&mut self, number: usize) {
+        let Machine { address, link_bytes_per_s, .. } = self.machines[number];
+        self.tell(|it| it.heartbeat(address, Some(link_bytes_per_s), Usage::default()));
+        self.on(address, self.now + SECOND / 2, Self::beat);
+    }
+
+    fn arrive(&mut self) {
+        if self.scene.rate > 0.0 {
+            self.submit();
+            let gap = -self.traffic.random::<f64>().ln() * 1e6 / self.scene.rate;
+            self.at(self.now + gap as Time, Self::arrive);
+        }
+    }
+
+    fn strike(&mut self) {
+        let Some(gap) = self.scene.fault_gap else { return };
+        let [frozen, lost] = [(); 2].map(|()| self.traffic.random_range(0..self.scene.workers));
+        self.machines[frozen].frozen_until = self.now + PAUSE;
+        let old = std::mem::replace(&mut self.machines[lost], Machine::new(lost, self.now));
+        self.tell(|it| it.leave(old.address));
+        self.join(lost);
+        self.at(self.now + gap, Self::strike);
+    }
+
+    /// A tenant's share of the jobs falls as one over its number.
+    fn submit(&mut self) {
+        let tenant = (self.scene.tenants as f64 + 1.0).powf(self.traffic.random()) as usize - 1;
+        let keys = self.circuits[tenant % self.circuits.len()].clone();
+        self.count += 1;
+        let (run, chunks) = (Id(u128::from(self.count).to_be_bytes()), keys.chunks.len());
+        let name = JobName { tenant: format!("tenant-{tenant}"), batch: self.count, run };
+        let steps = STEPS.map(|(time, is_heavy)| Step { estimate: 2 * time, is_heavy }).into();
+        let job = Job {
+            workload: Workload { job: name, keys, chunk_rows: 1 << 17, steps },
+            slice_bytes: vec![1 << 17; chunks],
+            due: self.now,
+            barrier: 0,
+            wanted: (0..chunks as u32).collect(),
+            signers: vec![None; chunks],
+            helpers: BTreeSet::new(),
+        };
+        self.jobs.insert(run, job);
+        self.news.push(run);
+    }
+
+    fn answered(&mut self, worker: Address, request: Digest) {
+        let answered = self.tell(|it| it.answered(worker, request)).expect("it was asked");
+        let (run, chunk) = (answered.run, answered.chunk);
+        let Some(job) = self.jobs.get_mut(&run) else { return };
+        if job.request(chunk) == request && job.wanted.remove(&chunk) {
+            job.signers[chunk as usize] = Some(worker);
+            job.helpers.insert(worker);
+            if job.wanted.is_empty() {
+                self.at(self.now + GAP, move |world| world.proceed(run));
+            }
+        }
+    }
+
+    fn proceed(&mut self, run: Id) {
+        self.news.push(run);
+        let job = self.jobs.get_mut(&run).expect("it is live");
+        (job.barrier, job.wanted) = (job.barrier + 1, (0..job.signers.len() as u32).collect());
+        if job.barrier == STEPS.len() {
+            let job = self.jobs.remove(&run).expect("it is live");
+            self.tally.latencies.push(self.now - job.due);
+            self.tell(|it| it.vouch_for(job.helpers));
+            if self.scene.in_flight > 0 {
+                self.submit();
+            }
+        }
+    }
+
+    fn obey(&mut self, command: Command) {
+        match command {
+            Command::Ask { worker, run, chunk, request, priority, is_hedge } => {
+                self.tally.requests += 1;
+                self.tally.hedges += u64::from(is_hedge);
+                let Job { barrier, ref workload, .. } = self.jobs[&run];
+                let reads = 1 + usize::from(STEPS[barrier].1);
+                let keys = workload.keys.chunks[chunk as usize][..reads].to_vec();
+                self.post(worker, move |world, number| {
+                    let task = Task { request, run, chunk, barrier, priority, keys };
+                    let queue = &mut world.machines[number].queue;
+                    queue.insert(queue.partition_point(|it| it.priority <= priority), task);
+                    world.work(number);
+                });
+            }
+            Command::Cancel { worker, request } => self.post(worker, move |world, number| {
+                let queue = &mut world.machines[number].queue;
+                if queue.extract_if(.., |task| task.request == request).count() > 0 {
+                    world.post(worker, move |world, _| {
+                        world.tell(|it| it.handed_back(worker, request, HandedBack::Otherwise));
+                    });
+                }
+            }),
+            Command::Release { worker, run } => {
+                self.machines[Machine::number(worker)].warm.remove(&run);
+            }
+            Command::Prefetch { worker, keys } => self.post(worker, move |world, number| {
+                world.machines[number].prefetch = keys;
+                world.work(number);
+            }),
+            Command::Ping(worker) => self.post(worker, move |world, _| {
+                world.post(worker, move |world, _| world.tell(|it| it.pong(worker)));
+            }),
+            Command::Admitted(_) | Command::CheckInputs { .. } | Command::GiveUp { .. } => {}
+        }
+    }
+
+    /// Begins to download what its requests need, and then what it was told to prefetch.
+    fn fetch(&mut self, number: usize) {
+        let Machine { address, keys, prefetch, .. } = &mut self.machines[number];
+        if !prefetch.is_empty() && prefetch.iter().all(|it| keys.get(&it.digest) == Some(&true)) {
+            prefetch.clear();
+            self.scheduler.prefetched(*address);
+        }
+        while self.machines[number].fetches < FETCHES_AT_ONCE {
+            let machine = &mut self.machines[number];
+            let mut wanted = machine.queue.iter().flat_map(|it| &it.keys).chain(&machine.prefetch);
+            let lacking = wanted.find(|key| !machine.keys.contains_key(&key.digest));
+            let Some(&Key { digest, bytes }) = lacking else { return };
+            let store = STORE_BYTES_PER_S * self.scene.workers as u64;
+            self.store_free = self.store_free.max(self.now) + bytes * SECOND / store;
+            machine.link_free = machine.link_free.max(self.now + machine.round_trip)
+                + bytes * SECOND / machine.link_bytes_per_s;
+            let (worker, done) = (machine.address, machine.link_free.max(self.store_free));
+            machine.keys.insert(digest, false);
+            machine.fetches += 1;
+            self.tally.downloads += 1;
+            self.on(worker, done, move |world, number| {
+                world.machines[number].keys.insert(digest, true);
+                world.machines[number].fetches -= 1;
+                world.tell(|it| it.cache_changed(worker, &[digest], &[]));
+                world.work(number);
+            });
+        }
+    }
+
+    /// Ends what is done, and begins what can be begun.
+    fn work(&mut self, number: usize) {
+        let (now, worker) = (self.now, self.machines[number].address);
+        self.fetch(number);
+        for lane in 0..2 {
+            let done = self.machines[number].running[lane].take_if(|(_, end)| *end <= now);
+            if let Some((request, _)) = done {
+                self.post(worker, move |world, _| world.answered(worker, request));
+            }
+            let Machine { queue, running, warm, speed, keys, .. } = &mut self.machines[number];
+            let fits = |it: &Task| {
+                usize::from(STEPS[it.barrier].1) == lane
+                    && running[lane].is_none()
+                    && it.keys.iter().all(|key| keys.get(&key.digest) == Some(&true))
+            };
+            let Some(next) = queue.iter().position(fits) else { continue };
+            let Task { request, run, chunk, barrier, .. } = queue.remove(next);
+            let warm = warm.entry(run).or_default();
+            let rebuilds = barrier > 0 && !warm.contains(&chunk);
+            warm.push(chunk);
+            let usual = STEPS[barrier].0 + Time::from(rebuilds) * REBUILDING;
+            let took = (usual as f64 * self.rng.random_range(0.9..1.2) / *speed) as Time;
+            let mut end = now + took;
+            if let Some((_, other)) = &mut running[1 - lane] {
+                let shared = took.min(other.saturating_sub(now));
+                (*other, end) = (*other + shared, end + shared);
+            }
+            running[lane] = Some((request, end));
+            self.tally.busy += took;
+            for (_, end) in (*running).into_iter().flatten() {
+                self.on(worker, end, Self::work);
+            }
+        }
+    }
+}

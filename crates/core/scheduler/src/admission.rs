@@ -1,0 +1,229 @@
+//! Which waiting runs are let in: enough to keep the fleet busy, and no more than it has memory for.
+//!
+//! Only a tenant's lowest job and its lowest upload can be next, and whoever has room leaves room
+//! for all earlier turns. So four runs at most are looked at, however many wait.
+
+use alloc::{
+    collections::{BTreeMap, BTreeSet},
+    vec::Vec,
+};
+use core::ops::{AddAssign, SubAssign};
+
+use shardproof_accountable::Id;
+
+use crate::{
+    Command, Scheduler, Time,
+    census::Capacity,
+    runs::Run,
+    tuning::{
+        CHUNKS_A_TENANT, CHUNKS_A_WORKER, EARLY_RUNS, HIGH_WATER, IDLE_SHARE, LOW_WATER, MISS,
+        MOST_CHUNKS, RUNS_A_TENANT,
+    },
+};
+
+#[derive(Default)]
+pub struct Admission {
+    /// In the order in which workers serve them.
+    admitted: BTreeMap<(u64, Id), Load>,
+    total: Load,
+    /// The runs that their own tenants have room for, by [`Head::kind`].
+    heads: [BTreeSet<(u64, Id)>; 4],
+    pub waiting_jobs: usize,
+    /// How far above [`LOW_WATER`] the work in hand may be, and when that was last adjusted.
+    tide: (Time, Time),
+    last_admission: Time,
+    has_changed: bool,
+}
+
+/// One tenant's runs, by their batches.
+#[derive(Default)]
+pub struct Backlog {
+    admitted: BTreeSet<(u64, Id)>,
+    /// Jobs, and uploads.
+    waiting: [BTreeSet<(u64, Id)>; 2],
+    heads: [Option<Head>; 2],
+}
+
+#[derive(Clone, Copy)]
+struct Head {
+    /// 1 if it is its tenant's lowest batch, and 2 more for an upload.
+    kind: usize,
+    place: (u64, Id),
+}
+
+/// What admitted runs ask of the fleet. Uploads count only by their work, as they may stall.
+#[derive(Clone, Copy, Default)]
+struct Load {
+    work: Time,
+    jobs: usize,
+    rows: u64,
+    chunks: usize,
+}
+
+impl AddAssign for Load {
+    fn add_assign(&mut self, other: Self) {
+        (self.work, self.jobs) = (self.work + other.work, self.jobs + other.jobs);
+        (self.rows, self.chunks) = (self.rows + other.rows, self.chunks + other.chunks);
+    }
+}
+
+impl SubAssign for Load {
+    fn sub_assign(&mut self, other: Self) {
+        (self.work, self.jobs) = (self.work - other.work, self.jobs - other.jobs);
+        (self.rows, self.chunks) = (self.rows - other.rows, self.chunks - other.chunks);
+    }
+}
+
+impl Admission {
+    pub fn has_heads(&self) -> bool {
+        self.heads.iter().any(|heads| !heads.is_empty())
+    }
+
+    /// Whether several jobs are under way.
+    pub fn is_shared(&self) -> bool {
+        self.total.jobs > 1
+    }
+}
+
+impl Run {
+    /// Its work is what its open barrier, or else its next one, still costs the usual worker.
+    fn load(&self) -> Load {
+        let (requests, barrier) = match self.is_asking {
+            true => (self.slots.len(), self.barrier),
+            false => (self.homes.len(), self.barrier + 1),
+        };
+        let work = self.costs.get(barrier).map_or(0, |cost| requests as Time * cost.usual);
+        match self.is_acknowledged {
+            true => Load { work, jobs: 1, rows: self.workload.rows(), chunks: self.homes.len() },
+            false => Load { work, ..Load::default() },
+        }
+    }
+}
+
+impl Scheduler {
+    /// Enters the run in the books. It must be [struck](Self::strike) before its turn, its
+    /// acknowledgement or its admission changes.
+    pub(crate) fn enter(&mut self, id: Id) {
+        let (run, books) = (&self.runs[&id], &mut self.admission);
+        let (own, batch) = (&mut self.queue.tenants[run.tenant].backlog, run.workload.job.batch);
+        self.queue.starts.extend(run.is_acknowledged.then_some((run.turn.start, id)));
+        if run.is_admitted {
+            own.admitted.insert((batch, id));
+            books.admitted.insert((run.turn.end, id), run.load());
+            books.total += run.load();
+        } else {
+            own.waiting[usize::from(!run.is_acknowledged)].insert((batch, id));
+            books.waiting_jobs += usize::from(run.is_acknowledged);
+        }
+    }
+
+    pub(crate) fn strike(&mut self, id: Id) {
+        let (run, books) = (&self.runs[&id], &mut self.admission);
+        let (own, batch) = (&mut self.queue.tenants[run.tenant].backlog, run.workload.job.batch);
+        self.queue.starts.remove(&(run.turn.start, id));
+        if let Some(load) = books.admitted.remove(&(run.turn.end, id)) {
+            own.admitted.remove(&(batch, id));
+            books.total -= load;
+        } else {
+            own.waiting[usize::from(!run.is_acknowledged)].remove(&(batch, id));
+            books.waiting_jobs -= usize::from(run.is_acknowledged);
+        }
+    }
+
+    /// What the run wants has changed.
+    pub(crate) fn reweigh(&mut self, id: Id) {
+        let (run, books) = (&self.runs[&id], &mut self.admission);
+        if let Some(load) = books.admitted.get_mut(&(run.turn.end, id)) {
+            books.total -= core::mem::replace(load, run.load());
+            books.total += *load;
+        }
+    }
+
+    /// To be called once runs of this tenant have been entered or struck.
+    pub(crate) fn find_heads(&mut self, tenant: usize) {
+        let heads = [false, true].map(|it| self.head(&self.queue.tenants[tenant].backlog, it));
+        let before = core::mem::replace(&mut self.queue.tenants[tenant].backlog.heads, heads);
+        let all = &mut self.admission.heads;
+        before.into_iter().flatten().for_each(|it| _ = all[it.kind].remove(&it.place));
+        heads.into_iter().flatten().for_each(|it| _ = all[it.kind].insert(it.place));
+        self.admission.has_changed = true;
+    }
+
+    fn head(&self, own: &Backlog, is_upload: bool) -> Option<Head> {
+        let &(batch, id) = own.waiting[usize::from(is_upload)].first()?;
+        // An upload may stall, so it keeps no job out.
+        let admitted = own.admitted.iter().map(|(_, id)| &self.runs[id]);
+        let admitted = admitted.filter(|other| is_upload || other.is_acknowledged);
+        // A large batch that waits must not be passed for ever by smaller ones after it.
+        let before = own.waiting[0].iter().take_while(|(other, _)| *other < batch);
+        let held = admitted.clone().chain(before.map(|(_, id)| &self.runs[id]));
+        let held: usize = held.map(|other| other.homes.len()).sum();
+        // Batches that arrive from the highest down must not all get in as the lowest.
+        let is_lowest = own.admitted.len() < RUNS_A_TENANT
+            && admitted.clone().all(|other| other.workload.job.batch >= batch);
+        let has_place = admitted.count() < if is_upload { EARLY_RUNS } else { RUNS_A_TENANT };
+        let (run, kind) = (&self.runs[&id], 2 * usize::from(is_upload) + usize::from(is_lowest));
+        let turn = if is_lowest { run.turn.end } else { run.turn.start };
+        ((held == 0 || held + run.homes.len() <= CHUNKS_A_TENANT) && (is_lowest || has_place))
+            .then_some(Head { kind, place: (turn, id) })
+    }
+
+    /// Lets waiting runs in, and returns them.
+    pub(crate) fn admit(&mut self, is_look: bool) -> Vec<Id> {
+        let mut admitted = Vec::new();
+        while (is_look || self.admission.has_changed)
+            && let Some(id) = self.next_to_admit()
+        {
+            self.strike(id);
+            self.runs[&id].is_admitted = true;
+            self.enter(id);
+            self.find_heads(self.runs[&id].tenant);
+            self.count_votes(id);
+            self.reweigh(id);
+            self.commands.push_back(Command::Admitted(id));
+            self.admission.last_admission = self.now;
+            admitted.push(id);
+        }
+        self.admission.has_changed = false;
+        self.adjust_tide();
+        admitted
+    }
+
+    /// How much work in hand keeps a fleet busy depends on its distances and on how uneven it is. So
+    /// the mark rises while jobs wait beside idle workers, and falls otherwise.
+    fn adjust_tide(&mut self) {
+        let (tide, since) = self.admission.tide;
+        let idle = if self.admission.waiting_jobs > 0 { self.fleet.census.idle_share } else { 0.0 };
+        let tide = tide as f64 + (idle - IDLE_SHARE) * (self.now - since) as f64;
+        self.admission.tide = ((tide as Time).min(HIGH_WATER - LOW_WATER), self.now);
+    }
+
+    fn next_to_admit(&self) -> Option<Id> {
+        let heads = self.admission.heads.iter().enumerate();
+        let heads = heads.filter_map(|(kind, heads)| Some(Head { kind, place: *heads.first()? }));
+        let ready = heads.filter(|head| self.has_room_for(head));
+        ready.min_by_key(|head| (head.kind / 2, head.place)).map(|head| head.place.1)
+    }
+
+    fn has_room_for(&self, &Head { kind, place: (_, id) }: &Head) -> bool {
+        let turn = self.runs[&id].turn.end;
+        let (books, census) = (&self.admission, &self.fleet.census);
+        let Capacity { speed, rows } = census.capacity(self.runs[&id].homes.len());
+        // Those who were let in ahead of their turn do not take its place.
+        let mut ahead = books.total;
+        let later = books.admitted.iter().rev().take_while(|((other, _), _)| *other > turn);
+        later.for_each(|(_, load)| ahead -= *load);
+        let is_within = |water: Time| ahead.work as f64 <= water as f64 * speed;
+        if kind % 2 == 1 {
+            // Behind more than this, it would only wait at the workers until the backstop copied it.
+            // But work that nobody is doing must not keep another tenant out.
+            let is_stuck = census.idle_share > 0.5 && self.now > books.last_admission + HIGH_WATER;
+            return is_within(HIGH_WATER) || is_stuck || speed == 0.0;
+        }
+        let is_behind = self.slack.at(self.now) > MISS;
+        let most_chunks = MOST_CHUNKS.min(CHUNKS_A_WORKER * census.pool_size(0));
+        let is_full =
+            books.total.jobs >= RUNS_A_TENANT && (is_behind || books.total.chunks >= most_chunks);
+        !is_full && (ahead.rows < rows || ahead.jobs < 2) && is_within(LOW_WATER + books.tide.0)
+    }
+}

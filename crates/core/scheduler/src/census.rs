@@ -1,0 +1,129 @@
+//! What placement and the queue know of the fleet as a whole.
+//!
+//! This is the only regular pass over all workers. A larger fleet is counted less often, so the
+//! census takes the same small share of the leader's time whatever the fleet's size.
+
+use alloc::vec::Vec;
+
+use shardproof_accountable::Address;
+
+use crate::{
+    Scheduler, Time,
+    fleet::Fleet,
+    table::shuffled,
+    tuning::{CENSUS_PERIOD_FOR_EACH, RETENTION, ROWS_A_THREAD, VISIT_PERIOD},
+    worker::Worker,
+};
+
+#[derive(Default)]
+pub struct Census {
+    /// Those whom placement may use: the proven, and then the strangers in the order of their turns.
+    /// Each comes with the capacity of the pool up to it.
+    pool: Vec<(Address, Capacity)>,
+    proven: usize,
+    /// How many proofs ago the median proven worker was proven.
+    pub seniority: u64,
+    /// The share of the workers who have nothing to compute.
+    pub idle_share: f64,
+    /// Whether workers have joined since.
+    pub has_missed_some: bool,
+    pub next: Time,
+    next_clearing: Time,
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct Capacity {
+    /// In usual workers.
+    pub speed: f64,
+    /// How many rows' state there is memory for.
+    pub rows: u64,
+}
+
+impl Census {
+    /// Identities are free, so a run of so many chunks considers only some of the strangers: half
+    /// as many as are proven, or as many as it needs.
+    pub fn pool_size(&self, chunks: usize) -> usize {
+        let strangers = self.proven.div_ceil(2).max(chunks.saturating_sub(3 * self.proven));
+        self.proven.saturating_add(strangers).min(self.pool.len())
+    }
+
+    pub fn capacity(&self, chunks: usize) -> Capacity {
+        self.pool[..self.pool_size(chunks)].last().map(|(_, sum)| *sum).unwrap_or_default()
+    }
+}
+
+impl Fleet {
+    /// Those whom placement considers for a run of so many chunks.
+    pub fn pool(&self, chunks: usize) -> impl Iterator<Item = Address> {
+        self.census.pool[..self.census.pool_size(chunks)].iter().map(|(worker, _)| *worker)
+    }
+
+    pub fn draw_from_pool(&self, chunks: usize, lot: u64) -> impl Iterator<Item = Address> {
+        shuffled(self.census.pool_size(chunks), lot).map(|at| self.census.pool[at].0)
+    }
+
+    /// The strangers, from the one who has waited longest.
+    pub fn line(&self) -> impl Iterator<Item = Address> {
+        self.census.pool[self.census.proven..].iter().map(|(worker, _)| *worker)
+    }
+
+    /// Those of `named` who are usable and in the pool, once each and in the pool's order.
+    pub fn in_pool(
+        &self,
+        chunks: usize,
+        named: impl Iterator<Item = Address>,
+    ) -> Vec<(Address, &Worker)> {
+        let size = self.census.pool_size(chunks);
+        let placed = named.filter_map(|address| {
+            let worker = self.usable(&address)?;
+            Some((worker.place.filter(|&place| place < size)?, worker))
+        });
+        let mut placed: Vec<_> = placed.collect();
+        placed.sort_unstable_by_key(|(place, _)| *place);
+        placed.dedup_by_key(|(place, _)| *place);
+        placed.into_iter().map(|(place, worker)| (self.census.pool[place].0, worker)).collect()
+    }
+}
+
+impl Scheduler {
+    pub(crate) fn take_census(&mut self) {
+        let (now, fleet) = (self.now, &mut self.fleet);
+        self.work += fleet.workers.len() as u64;
+        let is_any_heard = fleet.all_usable().any(|(_, worker)| worker.is_heard(now));
+        let mut order = Vec::new();
+        for (at, (address, worker)) in fleet.workers.iter_mut().enumerate() {
+            worker.place = None;
+            if !worker.owed.is_empty() {
+                worker.waiting_since = now;
+            }
+            if worker.is_usable(fleet.holds_strangers) && worker.is_heard(now) == is_any_heard {
+                let since = worker.proven_since.unwrap_or(worker.waiting_since);
+                order.push((!worker.is_proven(), since, *address, at));
+            }
+        }
+        order.sort_unstable();
+
+        let census = &mut fleet.census;
+        census.proven = order.partition_point(|(is_stranger, ..)| !is_stranger);
+        let median = order[..census.proven].get(census.proven / 2);
+        census.seniority = median.map_or(0, |it| fleet.standing.proofs.saturating_sub(it.1));
+        census.pool.clear();
+        census.has_missed_some = false;
+        let counted = if census.proven > 0 { census.proven } else { order.len() };
+        let (mut sum, mut idle) = (Capacity::default(), 0);
+        for (place, (_, _, address, at)) in order.into_iter().enumerate() {
+            let worker = &mut fleet.workers[at];
+            worker.place = Some(place);
+            sum.speed += 1.0 / worker.slowness(self.busy);
+            sum.rows += ROWS_A_THREAD * u64::from(worker.threads);
+            idle += usize::from(place < counted && worker.has_run_dry(now));
+            census.pool.push((address, sum));
+        }
+        census.idle_share = idle as f64 / counted.max(1) as f64;
+        census.next = now + VISIT_PERIOD.max(fleet.workers.len() as Time * CENSUS_PERIOD_FOR_EACH);
+        if now >= census.next_clearing {
+            fleet.gone.retain(|_, worker| now < worker.heard + RETENTION);
+            census.next_clearing = now + RETENTION / 100;
+        }
+    }
+}

@@ -1,0 +1,122 @@
+//! A request is *hedged*, that is sent to a second worker, when that one would answer sooner.
+//!
+//! On a shared fleet a hedge delays other requests, which could make those late in turn. So each
+//! tenant has a budget. Once it is spent, a request must be later and later to be hedged, which
+//! leaves the hedges to the worst cases. The backstop's copies are not counted.
+
+use alloc::vec::Vec;
+use core::cmp::Reverse;
+
+use shardproof_accountable::Id;
+
+use super::offers::Offer;
+use crate::{
+    Scheduler, Time,
+    runs::Run,
+    tuning::{
+        FREE_HEDGES, FRUITLESS_OFFERS, JITTER, MOST_PLACED, MOST_SLACK, PATIENCE_A_HEDGE,
+        REQUESTS_A_HEDGE,
+    },
+    worker::Worker,
+};
+
+/// One tenant's hedges that its first requests have yet to pay for, counted in those requests.
+#[derive(Default)]
+pub struct Budget(u64);
+
+impl Budget {
+    pub fn earn(&mut self) {
+        self.0 = self.0.saturating_sub(1);
+    }
+
+    fn spend(&mut self) {
+        let most = FREE_HEDGES + MOST_SLACK / PATIENCE_A_HEDGE;
+        self.0 = (self.0 + REQUESTS_A_HEDGE).min(most * REQUESTS_A_HEDGE);
+    }
+
+    fn unpaid(&self) -> u64 {
+        self.0 / REQUESTS_A_HEDGE
+    }
+}
+
+impl Scheduler {
+    /// How long after its deadline a request of this run may be hedged.
+    pub(crate) fn patience(&self, run: &Run) -> Time {
+        self.slack.at(self.now) + self.unpaid(run).saturating_sub(FREE_HEDGES) * PATIENCE_A_HEDGE
+    }
+
+    /// A lone job's hedges delay nobody else.
+    fn unpaid(&self, run: &Run) -> u64 {
+        if self.admission.is_shared() { self.queue.tenants[run.tenant].budget.unpaid() } else { 0 }
+    }
+
+    /// Asks a second worker for each request that it would answer sooner. A late worker is expected
+    /// to take as long again, so waiting for it at most doubles the cost of going elsewhere.
+    pub(crate) fn hedge(&mut self, id: Id) {
+        let (mut fruitless, mut has_idle) = (0, true);
+        for (Reverse(eta), chunk, is_late) in self.slow_requests(&self.runs[&id]) {
+            if fruitless == FRUITLESS_OFFERS {
+                return;
+            }
+            if !(is_late || has_idle && self.may_move(&self.runs[&id])) {
+                continue;
+            }
+            // A request that is only queued moves to an idle worker, and only for a lasting gain.
+            // A worker has one hedge at a time, and none while it is late itself.
+            let excused_until = self.now.saturating_sub(self.slack.at(self.now));
+            let has_room = |it: &Worker| {
+                it.deadline() >= excused_until && it.owed.iter().all(|owed| !owed.is_hedge)
+            };
+            let offer =
+                self.best_offer(id, chunk, |it| it.owed.is_empty() || is_late && has_room(it));
+            has_idle &= is_late || offer.is_some();
+            let gains =
+                |it: &Offer| it.answer + JITTER + if is_late { 0 } else { it.afterwards } < eta;
+            if let Some(Offer { worker, .. }) = offer.filter(gains) {
+                let (run, slot) = (&self.runs[&id], &self.runs[&id].slots[&chunk]);
+                let queued =
+                    self.placed(run, slot).filter(|(.., owed)| !is_late && owed.start > self.now);
+                let queued: Vec<_> = queued.map(|(address, ..)| address).collect();
+                let (request, tenant) = (slot.request, run.tenant);
+                self.move_to(id, chunk, worker);
+                queued.into_iter().for_each(|earlier| self.cancel(earlier, request));
+                if self.admission.is_shared() {
+                    self.queue.tenants[tenant].budget.spend();
+                }
+            } else {
+                fruitless += 1;
+                let slot = self.runs[&id].slots.get_mut(&chunk).expect("it is wanted");
+                let pause = (eta - self.now) / if is_late { 16 } else { 4 };
+                slot.next_offer[usize::from(is_late)] = self.now + pause;
+            }
+        }
+    }
+
+    fn may_move(&self, run: &Run) -> bool {
+        let is_known = run.costs[run.barrier].is_timed && !run.is_resumed;
+        is_known && !self.tuning.spread && self.unpaid(run) < FREE_HEDGES / 2
+    }
+
+    /// Each with when it is expected, and whether it is late. The barrier waits for its last answer,
+    /// so that one comes first.
+    fn slow_requests(&self, run: &Run) -> Vec<(Reverse<Time>, u32, bool)> {
+        let soon = self.now + JITTER + run.work(run.barrier, run.barrier > 0, 0.5);
+        let (patience, slack) = (self.patience(run), self.slack.at(self.now));
+        let (may_move, mut slow) = (self.may_move(run), Vec::new());
+        for (&chunk, slot) in &run.slots {
+            let (mut eta, mut is_late, mut count) = (Time::MAX, true, 0);
+            for (_, worker, owed) in self.placed(run, slot) {
+                eta = eta.min(worker.eta(owed, self.now, slack));
+                is_late &= worker.lateness(self.now) > patience;
+                count += 1;
+            }
+            let may_hedge = (1..MOST_PLACED).contains(&count)
+                && self.now >= slot.next_offer[usize::from(is_late)];
+            if may_hedge && eta > soon && (is_late || may_move) {
+                slow.push((Reverse(eta), chunk, is_late));
+            }
+        }
+        slow.sort_unstable();
+        slow
+    }
+}

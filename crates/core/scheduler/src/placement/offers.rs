@@ -1,0 +1,83 @@
+//! Who would do best with one request. In a large fleet only a few are priced: those who have the
+//! chunk's keys, and some who are drawn.
+
+use alloc::vec::Vec;
+
+use rand::RngExt;
+use shardproof_accountable::{Address, Id};
+
+use crate::{
+    Scheduler, Time,
+    runs::Run,
+    table::shuffled,
+    tuning::{DRAWN, SMALL_POOL},
+    worker::Worker,
+};
+
+/// What it would mean to give one request to one worker.
+#[derive(Clone, Copy)]
+pub struct Offer {
+    pub worker: Address,
+    /// When it would answer, with its record of lateness, and with a charge for the work and the
+    /// downloads that asking it would add.
+    pub answer: Time,
+    /// How much later the run would end, if the chunk stayed there.
+    pub afterwards: Time,
+}
+
+impl Scheduler {
+    /// A stranger is considered only if it has answered in this run, or if nobody else is left.
+    pub(super) fn best_offer(
+        &mut self,
+        id: Id,
+        chunk: u32,
+        is_considered: impl Fn(&Worker) -> bool,
+    ) -> Option<Offer> {
+        let (lot, run) = (self.rng.random(), &self.runs[&id]);
+        let (slot, mut candidates) = (&run.slots[&chunk], self.candidates(run, chunk, lot));
+        let work = candidates.len() as u64;
+        candidates.retain(|&(at, it)| self.is_free_to_ask(run, slot, at, it));
+        let is_known =
+            |it: &Worker| it.is_proven() || it.part(id).is_some_and(|part| part.has_answered);
+        let has_known = candidates.iter().any(|(_, it)| is_known(it));
+        candidates.retain(|(_, it)| is_known(it) == has_known && is_considered(it));
+        let offers = candidates.into_iter().map(|(at, it)| self.offer(run, chunk, at, it));
+        let best = offers.min_by_key(|offer| offer.answer + offer.afterwards);
+        self.work += work;
+        best
+    }
+
+    fn candidates(&self, run: &Run, chunk: u32, lot: u64) -> Vec<(Address, &Worker)> {
+        let (fleet, chunks) =
+            (&self.fleet, if self.tuning.spread { usize::MAX } else { run.homes.len() });
+        if fleet.census.pool_size(chunks) <= SMALL_POOL {
+            return fleet.in_pool(chunks, fleet.pool(chunks));
+        }
+        let holders = fleet.listed(&run.workload.keys.chunks[chunk as usize]).take(2 * DRAWN);
+        let idle = fleet.proven.draw_idle(lot).take(DRAWN);
+        let crew = shuffled(run.homes.len(), lot).take(DRAWN / 2).filter_map(|at| run.homes[at]);
+        let others = fleet.draw_from_pool(chunks, lot).take(DRAWN / 2);
+        let own = run.homes[chunk as usize].into_iter().chain(run.slots[&chunk].signer);
+        fleet.in_pool(chunks, own.chain(holders).chain(idle).chain(crew).chain(others))
+    }
+
+    fn offer(&self, run: &Run, chunk: u32, address: Address, worker: &Worker) -> Offer {
+        let layout = run.layout.as_ref().expect("it has been laid out");
+        let later = (run.costs.len() - run.barrier - 1) as Time;
+        let owed = self.terms(run, chunk, worker);
+        let chunks =
+            run.held_by(&address) + usize::from(run.homes[chunk as usize] != Some(address));
+        let crowding = (chunks as f64 * worker.slowness(self.busy) - layout.height).max(0.0);
+        let keys = &run.workload.keys.chunks[chunk as usize];
+        let unread = keys.iter().skip(run.workload.reads(run.barrier, chunk).len());
+        let lacking = unread.filter(|key| !worker.holds(key)).map(|key| key.bytes).sum();
+        let afterwards = self.round_trip(worker).saturating_sub(layout.reach) * later
+            + (crowding * run.cost_from(run.barrier + 1) as f64) as Time
+            + self.download(worker, lacking)
+            + self.risk(run, &address);
+        let charge = owed.work / 2 + self.toll(run, chunk, worker);
+        let free = worker.free_for(owed.rank, self.now, self.slack.at(self.now));
+        let answer = owed.ready.max(free) + owed.work + worker.measured.penalty(self.now) + charge;
+        Offer { worker: address, answer, afterwards: if run.is_repeat { 0 } else { afterwards } }
+    }
+}
