@@ -236,3 +236,11 @@ fn churn_does_not_make_the_store_the_bottleneck() {
     let figures = hold((Scenario::Market, 5.0, 0.0), flags);
     assert!(figures.downloads <= 130, "{figures:?}");
 }
+
+#[test]
+fn the_leader_is_charged_for_its_work() {
+    let charged =
+        |chunks| figures(Scenario::Clean, &format!("--workers 16 --jobs 2 --chunks {chunks}"));
+    let [few, many] = [16, 128].map(|chunks| charged(chunks).leader_core_ms);
+    assert!(few > 0 && many > 3 * few, "{few} ms, and {many} ms");
+}

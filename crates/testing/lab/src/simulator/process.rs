@@ -165,7 +165,7 @@ impl Process {
         let cells = Cells::new("", node.clone(), stores);
         let intakes = Arc::new(Mutex::new(vec![intake.clone()]));
         let (all, opened, mut policy) = (cells.clone(), intakes.clone(), world.policy.clone());
-        let watch = Watch::new(world.model, world.overdue.clone(), world.history.failures.clone());
+        let watch = Watch::new(world);
         policy.rules.instruments = Some(Arc::new(watch));
         let main: LocalBoxFuture<_> = match restore {
             Some(restore) => Box::pin(restore),

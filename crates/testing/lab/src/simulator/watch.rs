@@ -4,6 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use shardproof_circuit::Digest;
 use shardproof_coordinator::host::Instruments;
@@ -11,8 +12,9 @@ use shardproof_coordinator::records::{JobRecord, Stage, decode};
 use shardproof_scheduler::{Books, Overdue, Scheduler, Workload};
 use shardproof_store::Write;
 
+use super::charge::Charge;
 use super::model::Model;
-use super::{MILLISECOND, Time};
+use super::{MILLISECOND, Time, World};
 use crate::checker::history::Failed;
 
 /// The scheduler looks at its books every few milliseconds, and not at every step.
@@ -30,11 +32,18 @@ pub struct Watch {
     /// The steps at which there was anything to check.
     overdue: Arc<AtomicU64>,
     failures: Failures,
+    charge: Mutex<Charge>,
 }
 
 impl Watch {
-    pub fn new(model: Option<Model>, overdue: Arc<AtomicU64>, failures: Failures) -> Self {
-        Self { model, neglected: Mutex::default(), overdue, failures }
+    pub fn new(world: &World) -> Self {
+        Self {
+            model: world.model,
+            neglected: Mutex::default(),
+            overdue: world.overdue.clone(),
+            failures: world.history.failures.clone(),
+            charge: Charge::new(world.core_ms.clone()).into(),
+        }
     }
 }
 
@@ -66,7 +75,12 @@ impl Instruments for Watch {
         }
     }
 
+    fn cost_of_step(&self, calls: usize) -> Option<Duration> {
+        self.model.and_then(|_| self.charge.lock().expect("no holder panics").settle(calls))
+    }
+
     fn observe(&self, now: Time, scheduler: &Scheduler) {
+        self.charge.lock().expect("no holder panics").planned(scheduler.work());
         let (books, mut neglected) =
             (scheduler.books(), self.neglected.lock().expect("it has not failed yet"));
         self.overdue.fetch_add((!books.overdue.is_empty()).into(), Relaxed);

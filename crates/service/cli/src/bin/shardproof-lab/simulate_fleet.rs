@@ -33,10 +33,10 @@ pub fn run(Args { mut scenario, settings }: Args, output: Output) -> Result<Outc
     })?;
     let line = |(
         scenario,
-        Figures { clean_latency_s, each_job_s, attempts, work, barriers, .. },
+        Figures { clean_latency_s, each_job_s, attempts, work, leader_core_ms, barriers, .. },
     ): &(_, _)| {
         format!(
-            "{scenario:?}: T {clean_latency_s} s, jobs {each_job_s:?}, attempts {attempts:?}, work {work:.2}\n  {barriers:?}"
+            "{scenario:?}: T {clean_latency_s} s, jobs {each_job_s:?}, attempts {attempts:?}, work {work:.2}, leader {leader_core_ms} ms a job\n  {barriers:?}"
         )
     };
     let json =
