@@ -66,9 +66,13 @@ impl Votes {
 impl Run {
     /// The computing that one request takes on a worker of this slowness.
     pub fn work(&self, barrier: usize, rebuilds: bool, slowness: f64) -> Time {
-        let guess = (REBUILDING * self.costs[0].usual as f64) as Time;
-        let rebuilding = if rebuilds { self.rebuilding.unwrap_or(guess) } else { 0 };
+        let rebuilding = if rebuilds { self.rebuilding() } else { 0 };
         ((self.costs[barrier].usual + rebuilding) as f64 * slowness) as Time
+    }
+
+    /// What the usual worker spends on a chunk whose state it lacks.
+    pub fn rebuilding(&self) -> Time {
+        self.rebuilding.unwrap_or((REBUILDING * self.costs[0].usual as f64) as Time)
     }
 
     /// What one chunk costs the usual worker from this barrier on.
@@ -131,7 +135,7 @@ impl Scheduler {
         let is_early = run.is_asking && 2 * (run.slots.len() + run.unready()) > run.homes.len();
         for (barrier, step) in run.workload.steps.iter().enumerate() {
             let Some(votes) = cut.votes.get_mut(&(barrier, step.estimate)) else { continue };
-            let is_first_count = barrier == 0 && votes.median.is_none();
+            let is_first_count = step.is_heavy && votes.median.is_none();
             if !(is_early && barrier == run.barrier) {
                 votes.count(&self.fleet);
             }
@@ -139,7 +143,10 @@ impl Scheduler {
             run.costs[barrier] = Cost { usual, is_timed: true };
             // These answered before there was anything to compare them with.
             for (address, &time) in votes.times.iter().take_while(|_| is_first_count) {
-                self.fleet.workers[address].measured.timed(self.busy, time as f64 / usual as f64);
+                let measured = &mut self.fleet.workers[address].measured;
+                if barrier == 0 || !measured.is_timed() {
+                    measured.timed(self.busy, time as f64 / usual as f64);
+                }
             }
         }
         if let Some(votes) = cut.votes.get_mut(&(REBUILT, run.workload.steps[0].estimate)) {

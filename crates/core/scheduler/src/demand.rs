@@ -21,7 +21,8 @@ pub struct Key {
 pub struct Keys {
     /// Names the cut.
     pub cut: Digest,
-    /// For each chunk. Every step reads the first, which no other chunk has. Heavy steps read all.
+    /// For each chunk. Every step reads the first, and heavy steps read all. A run may have only
+    /// the first so many of its cut's chunks.
     pub chunks: Arc<[Vec<Key>]>,
 }
 

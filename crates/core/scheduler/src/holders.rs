@@ -1,50 +1,96 @@
 //! Who has which chunk's keys, so that nobody need ask every worker.
+//!
+//! Chunks may share a shard, and circuits a basis. So a chunk is known by all its keys together.
 
 use alloc::vec::Vec;
 
+use foldhash::fast::FixedState;
 use shardproof_accountable::Address;
 
-use crate::{
-    Key, Keys,
-    fleet::Fleet,
-    tuning::HOLDERS,
-    worker::{Worker, short},
-};
+use crate::{Key, fleet::Fleet, table::Table, tuning::HOLDERS, worker::short};
 
-impl Fleet {
-    /// From now on, the holders of these chunks' first keys are listed.
-    pub fn watch(&mut self, keys: &Keys) {
-        for key in keys.chunks.iter().map(|keys| short(keys[0].digest)) {
-            self.holders.entry(key).or_insert_with(|| {
-                let all = self.workers.iter().filter(|(_, worker)| worker.keys.contains(&key));
-                let mut all: Vec<_> = all.map(|(at, it)| (!it.is_proven(), *at)).collect();
-                all.sort_unstable();
-                all.into_iter().take(HOLDERS).rev().map(|(_, worker)| worker).collect()
-            });
-        }
+#[derive(Default)]
+pub struct Holders {
+    /// For each chunk that has been expected.
+    chunks: Table<u64, Listing>,
+    /// For each key, the places among those of the chunks that read it.
+    readers: Table<u64, Vec<usize>>,
+}
+
+struct Listing {
+    keys: Vec<u64>,
+    /// In the order of last use, but for strangers, who come first and push nobody out.
+    workers: Vec<Address>,
+}
+
+fn name(keys: &[Key]) -> u64 {
+    keys.iter().fold(0, |name, key| name.rotate_left(29) ^ short(key.digest))
+}
+
+impl Holders {
+    pub fn new(hasher: FixedState) -> Self {
+        Self { chunks: Table::with_hasher(hasher.clone()), readers: Table::with_hasher(hasher) }
     }
 
-    /// The worker has this key. A list is in the order of last use, but for strangers, who come
-    /// first in it and push nobody out.
-    pub fn list_holder(&mut self, key: u64, worker: Address, is_proven: bool) {
-        let Some(listed) = self.holders.get_mut(&key) else { return };
+    fn each_reader(&mut self, key: u64, mut visit: impl FnMut(&mut Listing)) {
+        self.readers.get(&key).into_iter().flatten().for_each(|&at| visit(&mut self.chunks[at]));
+    }
+
+    pub fn lost(&mut self, key: u64, worker: Address) {
+        self.each_reader(key, |listing| listing.workers.retain(|other| *other != worker));
+    }
+}
+
+impl Listing {
+    fn add(&mut self, worker: Address, is_proven: bool) {
+        let listed = &mut self.workers;
         listed.retain(|other| *other != worker);
         listed.insert(if is_proven { listed.len() } else { 0 }, worker);
         listed.drain(..listed.len().saturating_sub(HOLDERS));
     }
+}
 
-    pub fn unlist_holder(&mut self, key: u64, worker: Address) {
-        self.holders.get_mut(&key).into_iter().for_each(|all| all.retain(|it| *it != worker));
+impl Fleet {
+    /// From now on, the holders of these chunks' keys are listed.
+    pub fn watch(&mut self, chunks: &[Vec<Key>]) {
+        for keys in chunks {
+            let Holders { chunks, readers } = &mut self.holders;
+            let place = chunks.len();
+            chunks.entry(name(keys)).or_insert_with(|| {
+                let all = self.workers.iter().filter(|(_, worker)| worker.holds_all(keys));
+                let mut all: Vec<_> = all.map(|(at, it)| (!it.is_proven(), *at)).collect();
+                all.sort_unstable();
+                let keys = Vec::from_iter(keys.iter().map(|key| short(key.digest)));
+                keys.iter().for_each(|&key| readers.entry(key).or_default().push(place));
+                let workers = all.into_iter().take(HOLDERS).rev().map(|(_, worker)| worker);
+                Listing { keys, workers: workers.collect() }
+            });
+        }
     }
 
-    /// Some who have the first of a chunk's keys, from the one who used it last.
-    pub fn listed(&self, keys: &[Key]) -> impl Iterator<Item = Address> + use<'_> {
-        self.holders.get(&short(keys[0].digest)).into_iter().flatten().rev().copied()
+    /// The worker has this key now.
+    pub fn gained(&mut self, key: u64, address: Address) {
+        let worker = &self.workers[&address];
+        self.holders.each_reader(key, |listing| {
+            if listing.keys.iter().all(|key| worker.keys.contains(key)) {
+                listing.add(address, worker.is_proven());
+            }
+        });
     }
 
-    /// Those of them who are usable, and have all the chunk's keys.
-    pub fn holders<'a>(&'a self, keys: &'a [Key]) -> impl Iterator<Item = (Address, &'a Worker)> {
-        let usable = self.listed(keys).filter_map(|at| Some((at, self.usable(&at)?)));
-        usable.filter(|(_, worker)| worker.holds_all(&keys[1..]))
+    /// The worker has just read these keys of a chunk.
+    pub fn used(&mut self, keys: &[Key], address: Address) {
+        let worker = &self.workers[&address];
+        if let Some(listing) = self.holders.chunks.get_mut(&name(keys))
+            && listing.workers.last() != Some(&address)
+            && worker.holds_all(keys)
+        {
+            listing.add(address, worker.is_proven());
+        }
+    }
+
+    /// Some who have all of a chunk's keys, from the one who used them last.
+    pub fn holders(&self, keys: &[Key]) -> impl Iterator<Item = Address> + use<'_> {
+        self.holders.chunks.get(&name(keys)).into_iter().flat_map(|it| &it.workers).rev().copied()
     }
 }

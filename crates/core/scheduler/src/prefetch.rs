@@ -21,7 +21,7 @@ use crate::{
         CUTS, DOWNLOADS, HALVING_TRIP, LULL, ORDER_BYTES, ORDER_TIMEOUT, PREFETCH_PERIOD,
         RETENTION, SMALL_POOL,
     },
-    worker::{Owed, Worker, short},
+    worker::{Owed, Worker},
 };
 
 /// What is kept of a circuit from run to run.
@@ -51,6 +51,12 @@ pub struct Rota {
     pub next: Time,
 }
 
+impl Prefetch {
+    pub fn has_order(&self) -> bool {
+        self.order.is_some()
+    }
+}
+
 impl Cut {
     fn is_held(&self, worker: &Worker, chunk: u32) -> bool {
         worker.holds_all(&self.keys.chunks[chunk as usize])
@@ -60,16 +66,18 @@ impl Cut {
 impl Scheduler {
     /// These keys will soon be wanted.
     pub fn expect(&mut self, keys: &Keys) {
-        let cut = self.cuts.entry(keys.cut).or_insert_with(|| {
-            self.fleet.watch(keys);
-            Cut {
-                keys: keys.clone(),
-                is_in_rota: false,
-                used: 0,
-                last_hands: vec![None; keys.chunks.len()],
-                votes: BTreeMap::new(),
-            }
+        let cut = self.cuts.entry(keys.cut).or_insert_with(|| Cut {
+            keys: keys.clone(),
+            is_in_rota: false,
+            used: 0,
+            last_hands: Vec::new(),
+            votes: BTreeMap::new(),
         });
+        if keys.chunks.len() > cut.last_hands.len() {
+            self.fleet.watch(&keys.chunks[cut.last_hands.len()..]);
+            cut.last_hands.resize(keys.chunks.len(), None);
+            cut.keys = keys.clone();
+        }
         cut.used = self.now;
         if !core::mem::replace(&mut cut.is_in_rota, true) {
             self.rota.cuts.push_front(keys.cut);
@@ -85,11 +93,7 @@ impl Scheduler {
         let workload = &self.runs[&owed.run].workload;
         if let Some(cut) = self.cuts.get_mut(&workload.keys.cut).filter(|_| owed.rank.0) {
             cut.last_hands[owed.chunk as usize] = Some(address);
-            let (key, worker) =
-                (&cut.keys.chunks[owed.chunk as usize][0], &self.fleet.workers[&address]);
-            if worker.holds(key) {
-                self.fleet.list_holder(short(key.digest), address, worker.is_proven());
-            }
+            self.fleet.used(&cut.keys.chunks[owed.chunk as usize], address);
         }
     }
 
@@ -129,7 +133,9 @@ impl Scheduler {
         let (mut copies, mut held) = (vec![0; cut.keys.chunks.len()], Table::default());
         let pool = self.fleet.census.pool_size(copies.len());
         for (copies, keys) in copies.iter_mut().zip(&*cut.keys.chunks) {
-            for (address, worker) in self.fleet.holders(keys) {
+            for (address, worker) in
+                self.fleet.holders(keys).filter_map(|at| Some((at, self.fleet.usable(&at)?)))
+            {
                 *copies += usize::from(worker.place.is_some_and(|place| place < pool));
                 *held.entry(address).or_default() += 1;
             }
@@ -174,11 +180,11 @@ impl Scheduler {
             wanting.extend((lacking > 0).then_some((fullness, address, lacking)));
         }
         wanting.sort_unstable();
-        let before = self.rota.ordered.len();
+        let mut orders = Vec::new();
         for (_, address, lacking) in wanting.into_iter().take(most) {
             // Shuffled, so that a lost worker's chunks have their other copies on many machines.
             let shuffle = self.rng.random::<u32>() | 1;
-            let worker = &mut self.fleet.workers[&address];
+            let worker = &self.fleet.workers[&address];
             let is_lacking = |&c: &u32| copies[c as usize] < enough && !cut.is_held(worker, c);
             let mut order: Vec<_> = (0..chunks as u32).filter(is_lacking).collect();
             if order.is_empty() {
@@ -187,12 +193,19 @@ impl Scheduler {
             order.sort_by_key(|&c| (copies[c as usize], (c + 1).wrapping_mul(shuffle)));
             order.truncate(lacking.min(ORDER_BYTES.div_ceil(chunk_bytes) as usize).min(64));
             order.iter().for_each(|&chunk| copies[chunk as usize] += 1);
-            let keys = order.iter().flat_map(|&chunk| &cut.keys.chunks[chunk as usize]).copied();
-            self.commands.push_back(Command::Prefetch { worker: address, keys: keys.collect() });
-            worker.prefetch.order = Some((id, order, self.now + ORDER_TIMEOUT));
-            worker.prefetch.is_downloading = true;
-            self.rota.ordered.push(address);
+            orders.push((address, order));
         }
-        self.rota.ordered.len() - before
+        let given = orders.len();
+        orders.into_iter().for_each(|(address, chunks)| self.order_keys(address, id, chunks));
+        given
+    }
+
+    /// The worker must have no other order.
+    pub(crate) fn order_keys(&mut self, worker: Address, cut: Digest, chunks: Vec<u32>) {
+        let keys = chunks.iter().flat_map(|&chunk| &self.cuts[&cut].keys.chunks[chunk as usize]);
+        self.commands.push_back(Command::Prefetch { worker, keys: keys.copied().collect() });
+        let order = Some((cut, chunks, self.now + ORDER_TIMEOUT));
+        self.fleet.workers[&worker].prefetch = Prefetch { order, is_downloading: true };
+        self.rota.ordered.push(worker);
     }
 }

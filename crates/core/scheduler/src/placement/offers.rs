@@ -53,7 +53,7 @@ impl Scheduler {
         if fleet.census.pool_size(chunks) <= SMALL_POOL {
             return fleet.in_pool(chunks, fleet.pool(chunks));
         }
-        let holders = fleet.listed(&run.workload.keys.chunks[chunk as usize]).take(2 * DRAWN);
+        let holders = fleet.holders(&run.workload.keys.chunks[chunk as usize]).take(2 * DRAWN);
         let idle = fleet.proven.draw_idle(lot).take(DRAWN);
         let crew = shuffled(run.homes.len(), lot).take(DRAWN / 2).filter_map(|at| run.homes[at]);
         let others = fleet.draw_from_pool(chunks, lot).take(DRAWN / 2);
@@ -62,16 +62,16 @@ impl Scheduler {
     }
 
     fn offer(&self, run: &Run, chunk: u32, address: Address, worker: &Worker) -> Offer {
-        let layout = run.layout.as_ref().expect("it has been laid out");
+        let shares = run.layout.as_ref().expect("it has been laid out").shares;
         let later = (run.costs.len() - run.barrier - 1) as Time;
         let owed = self.terms(run, chunk, worker);
         let chunks =
             run.held_by(&address) + usize::from(run.homes[chunk as usize] != Some(address));
-        let crowding = (chunks as f64 * worker.slowness(self.busy) - layout.height).max(0.0);
+        let crowding = (chunks as f64 * worker.slowness(self.busy) - shares.height).max(0.0);
         let keys = &run.workload.keys.chunks[chunk as usize];
         let unread = keys.iter().skip(run.workload.reads(run.barrier, chunk).len());
         let lacking = unread.filter(|key| !worker.holds(key)).map(|key| key.bytes).sum();
-        let afterwards = self.round_trip(worker).saturating_sub(layout.reach) * later
+        let afterwards = self.round_trip(worker).saturating_sub(shares.reach) * later
             + (crowding * run.cost_from(run.barrier + 1) as f64) as Time
             + self.download(worker, lacking)
             + self.risk(run, &address);
