@@ -169,6 +169,18 @@ impl Rig {
         records.into_iter().filter(|record| record.event == event).collect()
     }
 
+    /// Checks that no request was computed twice, and counts them.
+    fn computed_once_each(&self) -> u64 {
+        let mut computed = BTreeSet::new();
+        for Record { batch, step, bound, chunk, .. } in self.records(Event::Computed) {
+            assert!(
+                computed.insert((batch, step, bound, chunk)),
+                "the crash in batch {batch} redid {step} of chunk {chunk}"
+            );
+        }
+        computed.len() as u64
+    }
+
     /// Checks that each of the first `jobs` has one valid receipt, and adds them up.
     async fn receipts(&self, jobs: u64) -> (Vec<Receipt>, Tally) {
         let feed = self.cluster.operator().unwrap().receipts(0).await.unwrap();
@@ -211,6 +223,17 @@ fn nor_does_one_under_powers_of_tau() {
     in_each_lane(async |lane| crash_at_every_write(lane, Scheme::Powers, GATES).await);
 }
 
+/// In a fleet's first job, a stranger may do only the first step of another worker's chunk.
+#[test]
+fn nor_does_one_just_after_a_strangers_trial() {
+    in_each_lane(async |lane| {
+        let rig = Rig::start(lane, Scheme::Pst, GATES, None).await;
+        let (Proved { status, .. }, crashed) = rig.prove_with_fuse("2 entry/").await;
+        assert!(crashed);
+        assert_eq!(rig.computed_once_each(), u64::from(status.barriers) * CHUNKS);
+    });
+}
+
 async fn crash_at_every_write(lane: u64, scheme: Scheme, gates: u64) {
     let rig = Rig::start(lane, scheme, gates, None).await;
     let (mut jobs, barriers) = (0, Cell::new(0));
@@ -228,14 +251,7 @@ async fn crash_at_every_write(lane: u64, scheme: Scheme, gates: u64) {
     }
     assert_eq!(rig.challenges_shown(), (0..jobs).map(|batch| (batch, 1)).collect());
 
-    let mut computed = BTreeSet::new();
-    for Record { batch, step, bound, chunk, .. } in rig.records(Event::Computed) {
-        assert!(
-            computed.insert((batch, step, bound, chunk)),
-            "the crash in batch {batch} redid {step} of chunk {chunk}"
-        );
-    }
-    assert_eq!(computed.len() as u64, jobs * barriers * CHUNKS);
+    assert_eq!(rig.computed_once_each(), jobs * barriers * CHUNKS);
     assert_eq!(rig.cluster.operator().unwrap().verdicts(0).await.unwrap(), []);
 
     let (_, tally) = rig.receipts(jobs).await;
