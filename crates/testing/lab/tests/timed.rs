@@ -118,14 +118,12 @@ fn one_liar_at_most_doubles_a_full_size_job() {
     assert!(is_in_time, "garbage more than doubles a job: {figures:?}");
 }
 
-/// It takes up to 2.2 T, when the job is placed on workers 80 ms away.
 #[test]
-#[should_panic(expected = "known issue")]
 fn one_liar_at_most_doubles_a_small_job() {
     for (seed, lie) in (0..=4).flat_map(|seed| ["garbage", "lie:wires"].map(|lie| (seed, lie))) {
         let figures = figures(Scenario::Cheater, &format!("{SMALL} --lie {lie} --seed {seed}"));
         let is_in_time = slowest(&figures) <= 2.0 * figures.clean_latency_s;
-        assert!(is_in_time, "known issue: {lie} more than doubles a job: {figures:?}");
+        assert!(is_in_time, "{lie} more than doubles a job: {figures:?}");
     }
 }
 
