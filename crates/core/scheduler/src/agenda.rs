@@ -15,7 +15,7 @@ use crate::{
 
 impl Scheduler {
     /// A visit reads each wanted request, so the end of a barrier is watched most closely.
-    fn period(&self, run: &Run) -> Time {
+    pub(crate) fn period(&self, run: &Run) -> Time {
         let each =
             if self.admission.is_shared() { VISIT_PERIOD_FOR_EACH } else { LONE_PERIOD_FOR_EACH };
         VISIT_PERIOD + run.slots.len() as Time * each
@@ -52,12 +52,15 @@ impl Scheduler {
         let soon = self.now + self.period(run);
         // Overdue runs are visited together, so that they take turns for the idle workers.
         let next_draw = (self.now + 1).next_multiple_of(BACKSTOP_PERIOD);
-        let deadlines = run.slots.values().map(|slot| {
-            let late = self.placed(run, slot).map(|(_, worker, _)| worker.deadline()).max();
-            let late = late.map_or(0, |deadline| deadline.saturating_add(patience));
-            late.max(soon).min((slot.since + slot.allowance).max(next_draw))
-        });
-        let wake = deadlines.fold(self.now + QUIET_PERIODS * self.period(run), Time::min);
+        let draws = run.slots.values().map(|slot| (slot.since + slot.allowance).max(next_draw));
+        let mut wake = draws.fold(self.now + QUIET_PERIODS * self.period(run), Time::min);
+        for slot in run.slots.values() {
+            if wake <= soon {
+                break;
+            }
+            let late = self.placed(run, slot).map(|at| self.fleet.workers[at].deadline()).max();
+            wake = wake.min(late.map_or(0, |deadline| deadline.saturating_add(patience)).max(soon));
+        }
         self.wake(id, wake);
     }
 }

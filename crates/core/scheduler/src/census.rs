@@ -11,7 +11,7 @@ use crate::{
     Scheduler, Time,
     fleet::Fleet,
     table::shuffled,
-    tuning::{CENSUS_PERIOD_FOR_EACH, RETENTION, ROWS_A_THREAD, VISIT_PERIOD},
+    tuning::{CENSUS_PERIOD_FOR_EACH, RETENTION, ROWS_A_THREAD, SMALL_POOL, VISIT_PERIOD},
     worker::Worker,
 };
 
@@ -74,11 +74,12 @@ impl Fleet {
         named: impl Iterator<Item = Address>,
     ) -> Vec<(Address, &Worker)> {
         let size = self.census.pool_size(chunks);
-        let placed = named.filter_map(|address| {
+        let found = named.filter_map(|address| {
             let worker = self.usable(&address)?;
             Some((worker.place.filter(|&place| place < size)?, worker))
         });
-        let mut placed: Vec<_> = placed.collect();
+        let mut placed = Vec::with_capacity(SMALL_POOL);
+        placed.extend(found);
         placed.sort_unstable_by_key(|(place, _)| *place);
         placed.dedup_by_key(|(place, _)| *place);
         placed.into_iter().map(|(place, worker)| (self.census.pool[place].0, worker)).collect()

@@ -7,12 +7,12 @@
 use alloc::vec::Vec;
 use core::cmp::Reverse;
 
-use shardproof_accountable::Id;
+use shardproof_accountable::{Address, Id};
 
 use super::offers::Offer;
 use crate::{
     Scheduler, Time,
-    runs::Run,
+    runs::{Reason, Run},
     tuning::{
         FREE_HEDGES, FRUITLESS_OFFERS, JITTER, MOST_PLACED, MOST_SLACK, PATIENCE_A_HEDGE,
         REQUESTS_A_HEDGE,
@@ -53,6 +53,10 @@ impl Scheduler {
     /// Asks a second worker for each request that it would answer sooner. A late worker is expected
     /// to take as long again, so waiting for it at most doubles the cost of going elsewhere.
     pub(crate) fn hedge(&mut self, id: Id) {
+        if self.now < self.runs[&id].next_hedging && self.admission.is_shared() {
+            return;
+        }
+        self.runs[&id].next_hedging = self.now + self.period(&self.runs[&id]);
         let (mut fruitless, mut has_idle) = (0, true);
         for (Reverse(eta), chunk, is_late) in self.slow_requests(&self.runs[&id]) {
             if fruitless == FRUITLESS_OFFERS {
@@ -74,11 +78,18 @@ impl Scheduler {
                 |it: &Offer| it.answer + JITTER + if is_late { 0 } else { it.afterwards } < eta;
             if let Some(Offer { worker, .. }) = offer.filter(gains) {
                 let (run, slot) = (&self.runs[&id], &self.runs[&id].slots[&chunk]);
-                let queued =
-                    self.placed(run, slot).filter(|(.., owed)| !is_late && owed.start > self.now);
-                let queued: Vec<_> = queued.map(|(address, ..)| address).collect();
+                let is_queued = |at: &&Address| {
+                    let owed = self.fleet.workers[*at].owes(slot.request);
+                    !is_late && owed.is_some_and(|owed| owed.start > self.now)
+                };
+                let queued: Vec<_> = self.placed(run, slot).filter(is_queued).copied().collect();
                 let (request, tenant) = (slot.request, run.tenant);
                 self.move_to(id, chunk, worker);
+                let asked = &mut self.runs[&id].slots.get_mut(&chunk).expect("it is wanted").asked;
+                asked
+                    .iter_mut()
+                    .filter(|it| queued.contains(&it.0))
+                    .for_each(|it| it.1 = Reason::Withdrawn);
                 queued.into_iter().for_each(|earlier| self.cancel(earlier, request));
                 if self.admission.is_shared() {
                     self.queue.tenants[tenant].budget.spend();
@@ -102,18 +113,17 @@ impl Scheduler {
     fn slow_requests(&self, run: &Run) -> Vec<(Reverse<Time>, u32, bool)> {
         let soon = self.now + JITTER + run.work(run.barrier, run.barrier > 0, 0.5);
         let (patience, slack) = (self.patience(run), self.slack.at(self.now));
-        let (may_move, mut slow) = (self.may_move(run), Vec::new());
+        let (may_move, mut slow) = (self.may_move(run) && self.fleet.has_idle(), Vec::new());
         for (&chunk, slot) in &run.slots {
-            let (mut eta, mut is_late, mut count) = (Time::MAX, true, 0);
-            for (_, worker, owed) in self.placed(run, slot) {
-                eta = eta.min(worker.eta(owed, self.now, slack));
-                is_late &= worker.lateness(self.now) > patience;
-                count += 1;
+            let workers = || self.placed(run, slot).map(|at| &self.fleet.workers[at]);
+            if !(1..MOST_PLACED).contains(&self.placed(run, slot).count()) {
+                continue;
             }
-            let may_hedge = (1..MOST_PLACED).contains(&count)
-                && self.now >= slot.next_offer[usize::from(is_late)];
-            if may_hedge && eta > soon && (is_late || may_move) {
-                slow.push((Reverse(eta), chunk, is_late));
+            let is_late = workers().all(|worker| worker.lateness(self.now) > patience);
+            if (is_late || may_move) && self.now >= slot.next_offer[usize::from(is_late)] {
+                let eta = |it: &Worker| Some(it.eta(it.owes(slot.request)?, self.now, slack));
+                let eta = workers().filter_map(eta).min().filter(|&eta| eta > soon);
+                slow.extend(eta.map(|eta| (Reverse(eta), chunk, is_late)));
             }
         }
         slow.sort_unstable();
