@@ -67,9 +67,6 @@ impl Scheduler {
         let (lot, run) = (self.rng.random(), &self.runs[&id]);
         let mut lanes = self.lanes(run, lot);
         let job = Job::rest_of(run, self.tuning.spread);
-        if self.admission.is_shared() && self.may_adapt(run) {
-            lanes = self.crew(run, &job, lanes);
-        }
         let shares = job.share_out(&mut lanes, chunks, self.reaches_to_try()).unwrap_or_default();
         if self.admission.is_shared() {
             job.add_slack(&mut lanes, shares);

@@ -110,7 +110,7 @@ impl Job {
     }
 
     /// When a worker would be done with so many chunks, if only the heavy barriers waited for it.
-    pub fn finish(&self, lane: &Lane, chunks: usize) -> Time {
+    fn finish(&self, lane: &Lane, chunks: usize) -> Time {
         let work = (chunks as f64 * lane.slowness * self.chunk as f64) as Time;
         lane.load + work + self.heavy_steps * lane.round_trip + self.spreading * chunks as Time
     }
