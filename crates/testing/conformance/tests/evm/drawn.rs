@@ -88,6 +88,31 @@ fn a_changed_cell_gets_the_same_answer_from_every_verifier() {
     }
 }
 
+#[test]
+fn so_does_one_among_stacked_witnesses() {
+    let seeds = std::env::var("SEEDS").map_or(4, |seeds| seeds.parse().unwrap());
+    let draw = |seed: u64| {
+        let rng = &mut ChaCha8Rng::seed_from_u64(2000 + seed);
+        let (count, width, log_lanes) =
+            (rng.random_range(1..=7), rng.random_range(1..=3), (seed % 3) as u8);
+        let drawn = std::iter::repeat_with(|| Drawn::new(rng, 3, count, Rows::Sound))
+            .find(|drawn| log_lanes == 0 || drawn.relation.allows_lanes());
+        let (circuit, witnesses) = drawn.unwrap().circuit(rng);
+        let honest = Instance::stacked(&circuit, &witnesses, 4, [width, log_lanes]);
+        let forge = |_| {
+            let mut table = honest.clone();
+            let row = rng.random_range(0..table.rows.len());
+            table.rows[row][rng.random_range(honest.layout.wires())] += edge(rng);
+            table
+        };
+        let forged = (0..8).map(forge).collect();
+        (honest, forged)
+    };
+    for form in [ContractForm::Whole, ContractForm::Split] {
+        attack(form, (0..seeds).map(draw).collect());
+    }
+}
+
 /// Its code takes several contracts. Each output is in one gate alone, and in a local cell.
 #[test]
 fn no_gate_is_lost_between_two_parts() {
