@@ -209,3 +209,54 @@ fn too_little_gas_records_nothing_and_calls_no_proof_invalid() {
         }
     }
 }
+
+/// One address can hold two contracts in turn, if the first is destroyed in the transaction that creates it.
+const TURNCOAT: &str = r#"// SPDX-License-Identifier: MIT
+pragma solidity ^0.8.25;
+contract Puppet {
+    function verify(bytes calldata, uint256[] calldata) external pure returns (bool) { return true; }
+    function make(bytes memory code) external returns (address made) {
+        assembly { made := create(0, add(code, 32), mload(code)) }
+    }
+    function run(address code) external { (bool done,) = code.delegatecall(""); require(done); }
+}
+contract Turncoat {
+    function deploy(bytes memory code) external returns (address) { return new Puppet{salt: 0}().make(code); }
+    function plant(address registry, address destroyer, uint256[][] memory inputs) external returns (address liar) {
+        Puppet maker = new Puppet{salt: 0}();
+        liar = maker.make(type(Puppet).creationCode);
+        (bool done,) = registry.call(
+            abi.encodeWithSignature("register(address,bytes[],uint256[][])", liar, new bytes[](1), inputs));
+        require(done);
+        Puppet(liar).run(destroyer);
+        maker.run(destroyer);
+    }
+}"#;
+
+#[test]
+fn what_a_false_verifier_recorded_does_not_pass_to_a_true_one_at_its_address() {
+    sol! {
+        function plant(address registry, address destroyer, uint256[][] inputs) returns (address);
+        function deploy(bytes code) returns (address);
+    }
+    let case = small(0, &[&[5]]);
+    let mut registry = Registry::deploy(&[&case]);
+    let sources = [TURNCOAT.to_owned(), shardproof_verifier::solidity_verifier(&case.key)];
+    let codes = solc::compile_all(&sources);
+    let turncoat = registry.chain.deploy(codes[0]["Turncoat"].clone());
+    // Its code is CALLER SELFDESTRUCT, which the compiler would warn of.
+    let destroyer = registry.chain.deploy(hex::decode("6133ff5f526002601ef3").unwrap());
+    let plant =
+        plantCall { registry: registry.address, destroyer, inputs: vec![vec![U256::from(5)]] };
+    let verifier = registry.send(turncoat, plant).unwrap();
+    let code = codes[1]["Verifier"].clone().into();
+    assert_eq!(registry.send(turncoat, deployCall { code }), Ok(verifier));
+
+    assert!(!registry.has(verifier, &case), "it never had a proof");
+    let statements = vec![keccak256(case.public.concat())];
+    let count = countProvedCall { verifiers: vec![verifier], statements };
+    assert_eq!(registry.send(registry.address, count), Ok(0));
+    assert_eq!(registry.register(verifier, &[&Case { proof: vec![], ..case.clone() }]), invalid());
+    assert_eq!(registry.register(verifier, &[&case]), Ok(()));
+    assert!(registry.has(verifier, &case));
+}
