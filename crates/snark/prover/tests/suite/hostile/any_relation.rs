@@ -73,6 +73,21 @@ pub fn shard_and_slices(place: Place, rng: &mut ChaCha8Rng) -> (Vec<u8>, Vec<Vec
     (shard.concat(), drawn.values.iter().map(slice).collect())
 }
 
+/// A chunk that keeps its state must give the same answers, and each must survive its encoding.
+pub fn ask_again(
+    chunk: &mut Chunk,
+    basis: &Basis,
+    queries: &[Query],
+    answers: &[Answer],
+    seed: u64,
+) {
+    for (query, answer) in queries.iter().zip(answers) {
+        assert!(chunk.answer(query, Some(basis)) == *answer, "seed {seed}: {query:?}");
+        let decoded = Answer::from_bytes(chunk.place(), chunk.layout(), query, &answer.to_bytes());
+        assert!(decoded.as_ref() == Ok(answer), "seed {seed}: {query:?}");
+    }
+}
+
 fn answers(seed: u64) -> Vec<Answer> {
     let rng = &mut ChaCha8Rng::seed_from_u64(seed);
     let (log_chunk, scheme) = (rng.random_range(1..6), *Scheme::ALL.choose(rng).unwrap());
@@ -105,11 +120,7 @@ fn answers(seed: u64) -> Vec<Answer> {
             }
         };
         let basis = Basis::from_bytes(scheme, place, &basis).unwrap();
-        for (query, answer) in queries.iter().zip(&answers) {
-            assert!(chunk.answer(query, Some(&basis)) == *answer, "seed {seed}: {query:?}");
-            let decoded = Answer::from_bytes(place, chunk.layout(), query, &answer.to_bytes());
-            assert!(decoded.as_ref() == Ok(answer), "seed {seed}: {query:?}");
-        }
+        ask_again(&mut chunk, &basis, &queries, &answers, seed);
     });
     answers
 }

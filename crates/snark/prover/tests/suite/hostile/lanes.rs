@@ -14,7 +14,7 @@ use shardproof_prover::{
 };
 use shardproof_verifier::{Fr, GateChallenges, Wiring};
 
-use super::any_relation::shard_and_slices;
+use super::any_relation::{ask_again, shard_and_slices};
 use super::crafted::{basis, derivation, words};
 
 /// One row of zeros. Its relation has the gate `fixed·cell`, and squares the cell so many times more
@@ -111,11 +111,7 @@ fn answers(seed: u64, one_thread: &ThreadPool) -> Vec<Answer> {
     let answers: Vec<_> = queries.par_iter().map(afresh).collect();
     one_thread.install(|| {
         let basis = Basis::from_bytes(Scheme::Powers, place.of_basis(), &bytes).unwrap();
-        for (query, answer) in queries.iter().zip(&answers) {
-            assert!(chunk.answer(query, Some(&basis)) == *answer, "seed {seed}: {query:?}");
-            let decoded = Answer::from_bytes(place, chunk.layout(), query, &answer.to_bytes());
-            assert!(decoded.as_ref() == Ok(answer), "seed {seed}: {query:?}");
-        }
+        ask_again(&mut chunk, &basis, &queries, &answers, seed);
     });
     answers
 }
