@@ -1,6 +1,6 @@
 # Calculators on the fleet
 
-**This is a design. Nothing here is built, and nobody has reviewed it yet.** [The last section](#what-a-review-should-attack) lists its weakest points.
+**This is a design. Nothing here is built.** [An independent review](review-fleet-calculators.md) asks for changes that are not made yet. [The last section](#what-a-review-should-attack) lists its weakest points.
 
 ## The problem
 
