@@ -63,7 +63,7 @@ A quarter of what is left in `payments` is `Fr_copy`. Page faults for each fresh
 `submit --calculator` and `prove --calculator` run circom's C++ program, or `calc-witness` on a graph, once for each input. For 16 inputs of `payments`, `submit` took 3.3 core-seconds with the C++ program, and 9.2 with WebAssembly before its shortcuts.
 
 - We rewrite each input with decimal strings, so that every calculator reads it alike.
-- Linking `circom-witnesscalc` would load a graph only once. But its build needs `protoc` and libclang, which every user of ours would then need. Graphs were tested only with a stand-in for `calc-witness`, and not timed.
+- Linking `circom-witnesscalc` would load a graph only once. But its build needs `protoc` and libclang, which every user of ours would then need. The suite uses a stand-in for `calc-witness`. Version 0.3.0 itself gave the right witnesses for two of its own bytecode samples. No graph was timed.
 - The witness passes through a temporary file, since both programs can only write one.
 
 ## Through the service

@@ -146,7 +146,7 @@ These are milliseconds for one witness of `payments` on one thread, with shards 
 The slices were the same bytes. Vectors gained only with IFMA, and may cost a little without it.
 
 **A wrong guess:** that vectors which mix units with other coefficients waste their products. Grouping constraints by their units, together with overlapping two chunks, changed neither CPU nor wall time.
-It is the commit "Group kept constraints by their units, and overlap two chunks", which was then reverted.
+It is commit 9546a71, which was then reverted.
 
 **The gates follow from the kept constraints,** which the converter checks. If it were wrong, a worker would refuse the slice or the proof would fail. So we lose an early message about a bug of ours, and no safety.
 
