@@ -34,6 +34,10 @@ group = lambda: collections.defaultdict(list)
 version = lambda seen: (seen.tries, RANK[seen.state])
 
 
+def feed_of(kind, cell):
+    return f"{kind} of cell {cell}" if cell else kind
+
+
 def code_of(call):
     return (
         call["reply"].get("code") if call["status"] not in (200, None) and isinstance(call.get("reply"), dict) else None
@@ -184,9 +188,9 @@ class View:
         elif op in ("verdicts", "receipts"):
             numbers = [entry["number"] for entry in reply]
             for entry in reply:
-                self.entries[op][entry["number"]].append((call, entry))
+                self.entries[op][call.get("cell", entry.get("cell", 0)), entry["number"]].append((call, entry))
             if who == "market":
-                self.length[op].append(
+                self.length[feed_of(op, call.get("cell", 0))].append(
                     Bound(call["t0"], call["t1"], call["n"], *((numbers[-1] + 1, NEVER) if numbers else (0, start)), op)
                 )
                 if numbers != list(range(start, start + len(numbers))):
@@ -289,10 +293,13 @@ class View:
             for number, reads in self.entries[feed].items():
                 if other := next((call for call, entry in reads if entry != reads[0][1]), None):
                     self.fail(promise, f"entry {number} of the {feed} changed", reads[0][0], other)
-            for a, b in {(a.low, b.high): (a, b) for a, b in reversed(list(shrank(self.length[feed])))}.values():
-                self.fail(promise, f"there were {a.low} {feed}, and later at most {b.high}", a, b)
+            for name in (feed_of(feed, cell) for cell in self.record.cells):
+                for a, b in {(a.low, b.high): (a, b) for a, b in reversed(list(shrank(self.length[name])))}.values():
+                    self.fail(promise, f"there were {a.low} {name}, and later at most {b.high}", a, b)
+        self.retirements()
         for (tenant, circuit), reads in self.circuits.items():
-            for a, b in list(shrank(reads))[:1]:
+            lost = [(a, b) for a, b in shrank(reads) if not self.may_be_retired(tenant, circuit, b.t0, b.t1)]
+            for a, b in lost[:1]:
                 self.fail("P31", f"{tenant}'s circuit {circuit[:8]} was ready, and later unknown", a, b)
             ready, cut = (
                 [read for read in reads if read.what],
@@ -301,14 +308,16 @@ class View:
             if other := next((read for read in ready if cut(read) != cut(ready[0])), None):
                 self.fail("P31", f"{tenant}'s circuit {circuit[:8]} changed", ready[0], other)
         lists = [call for call in self.calls["workers"] if call["status"] == 200]
-        for number, reads in self.entries["verdicts"].items():
+        for (cell, _), reads in self.entries["verdicts"].items():
             known, verdict = reads[0]
             is_banned = lambda call: any(
                 w["address"] == verdict["worker"] and w["state"] == "faulty" for w in call["reply"]
             )
             if other := next((call for call in lists if call["t0"] > known["t1"] and not is_banned(call)), None):
                 self.fail("P40", f"the convict {verdict['worker'][:10]} is not faulty in a later list", known, other)
-            self.no_more_work("P40", verdict["worker"], known, 0)
+            self.no_more_work("P40", verdict["worker"], known, 0, cell)
+            if len(self.record.cells) > 1:
+                self.no_more_work("P97", verdict["worker"], known, 5)
         for known in (call for call in self.calls["revoke"] if call["status"] == 200):
             is_in = lambda call: any(w["address"] == known["worker"] and w["connected"] for w in call["reply"])
             if other := next((call for call in lists if call["t0"] > known["t1"] + 5 and is_in(call)), None):
@@ -316,10 +325,33 @@ class View:
             self.no_more_work("P46", known["worker"], known, 5)
         return self
 
-    def no_more_work(self, promise, worker, known, slack):
+    def may_be_retired(self, tenant, circuit, t0, t1):
+        """Whether a retirement can have taken effect by t1, and after the last answer before t0 that showed it ready."""
+        calls = self.record.retires.get((tenant, circuit), ())
+        reads = self.circuits.get((tenant, circuit), ()) if calls else ()
+        ready = max((read.t0 for read in reads if read.what and read.t1 < t0), default=0)
+        return any(c["t0"] < t1 and (is_in_doubt(c) or c["status"] == 200 and c["t1"] > ready) for c in calls)
+
+    def retirements(self):
+        for call in (call for call in self.calls["retire"] if call["status"] == 200):
+            tenant, circuit = call["who"], call["circuit"]
+            registrations = self.record.registrations[tenant, call["key"]]
+            again = min((c["t0"] for c in registrations if is_in_doubt(c) or c["t1"] > call["t0"]), default=NEVER)
+            reads = self.circuits.get((tenant, circuit), ())
+            if read := next((read for read in reads if read.what and call["t1"] < read.t0 and read.t1 < again), None):
+                self.fail("P99", f"{tenant}'s circuit {circuit[:8]} was retired, and later ready", call, read)
+            if other := next((c for c in registrations if c["status"] == 200 and c["reply"]["id"] != circuit), None):
+                self.fail("P99", f"{tenant}'s circuit {circuit[:8]} came back under another id", call, other)
+        for call in (call for call in self.calls["key"] if code_of(call) == "not_found"):
+            reads = self.circuits[call["who"], call["circuit"]]
+            if read := next((read for read in reads if read.what and read.t1 < call["t0"]), None):
+                self.fail("P99", f"the verifying key of {call['circuit'][:8]} is no longer served", read, call)
+
+    def no_more_work(self, promise, worker, known, slack, cell=None):
         """An order may reach a paused worker late. One for a batch that nobody had sent yet was made later."""
         for event in self.record.logs.get(worker, ()):
-            if event["event"] == "seen" and event["at_ms"] > known["t1"] * 1000:
+            is_there = cell is None or self.record.home(event["tenant"]) == cell
+            if is_there and event["event"] == "seen" and event["at_ms"] > known["t1"] * 1000:
                 sent = self.record.writes.get((event["tenant"], event["batch"]), [None])[0]
                 if sent and sent["t0"] > known["t1"] + slack and event["at_ms"] / 1000 < self.until:
                     return self.fail(

@@ -26,6 +26,7 @@ from answers import (
     Broken,
     View,
     code_of,
+    feed_of,
     group,
     is_in_doubt,
     job_of,
@@ -86,6 +87,16 @@ class Record:
             self.writes[call["who"], call["batch"]].append(call)
             if "statement" in call:
                 self.sent[call["statement"]].append(call)
+        self.cells, self.homes = range(self.run.get("cells", 1)), {}
+        self.retires, self.registrations = group(), group()
+        for call in calls:
+            if call["op"] == "retire":
+                self.retires[call["who"], call["circuit"]].append(call)
+            elif call["op"] == "register":
+                self.registrations[call["who"], call["key"]].append(call)
+            elif call["op"] == "receipts" and call["status"] == 200 and len(self.cells) > 1:
+                for entry in call["reply"]:
+                    self.homes[json.loads(self.blob(entry["blob"]))["receipt"]["receipt"]["tenant"]] = call["cell"]
         self.is_whole = any(line["why"] == "at the end" and line["whole"] for line in self.of["sweep"])
         self.cuts = sorted(
             (line | {"at": line["t1"]} for line in self.of["rollback"] + self.of["restore"]), key=lambda cut: cut["at"]
@@ -136,6 +147,13 @@ class Record:
             {(call["evidence"], call["reply"]["blob"]): call for call in fetched},
             {call["evidence"] for call in fetched if call.get("last")},
         )
+
+    def home(self, tenant):
+        """Its cell, or None if no receipt shows that."""
+        return self.homes.get(tenant) if len(self.cells) > 1 else 0
+
+    def feeds(self):
+        return [feed_of(kind, cell) for kind in ("receipts", "verdicts") for cell in self.cells]
 
     def first_write(self, run):
         return self.writes.get(self.jobs_of_runs[run], [{"t0": 0}])[0]["t0"]
@@ -304,7 +322,7 @@ class Record:
                 Broken("P61" if cut["how"] == "backup" else "P62", f"restore failed: {cut['said']}", (cut["n"],))
             )
         series = {tenant: (earlier.frontier[tenant], view.frontier[tenant]) for tenant in self.run["tenants"]} | {
-            feed: (earlier.length[feed], view.length[feed]) for feed in ("receipts", "verdicts")
+            feed: (earlier.length[feed], view.length[feed]) for feed in self.feeds()
         }
         lost = {}
         for name, (before, after) in series.items():
@@ -319,7 +337,7 @@ class Record:
             if (
                 cut["kind"] == "restore"
                 and cut["how"] == "etcd-lost"
-                and name != "verdicts"
+                and not name.startswith("verdicts")
                 and due
                 and low
                 and due.low - low.high > self.run["recent_batches"] + 2
@@ -366,7 +384,7 @@ class Record:
                     whole.fail(
                         "P61", f"restored from a backup, {tenant}/{batch} is {job['state']}: {job['failure']}", drill
                     )
-            for feed in ("verdicts", "receipts"):
+            for feed in self.feeds():
                 if known := next(
                     (
                         bound
@@ -467,6 +485,8 @@ class Record:
                 continue
             if call["op"] == "trespass":
                 view.fail("P35", f"{call['who']} was served {call['call']}", call)
+            if call["op"] == "no-cell":
+                view.fail("P98", f"{call['call']} names no cell, and was answered", call)
             if call["op"] == "key" and call["reply"]["blob"] != call["key"]:
                 view.fail("P32", "the service's key is not keygen's", call)
             for worker in call["reply"] if call["op"] == "workers" else ():
@@ -482,10 +502,14 @@ class Record:
                 for c in eras[era]
                 if c.get("op") == "overview" and c["status"] == 200
             ]
-            for a, b in list(shrank(terms))[:3]:
-                view.fail("P33", f"epoch {a.low} answered, and later epoch {b.low}", a, b)
+            for cell in self.cells:
+                for a, b in list(shrank([term for term in terms if term.what.get("cell", 0) == cell]))[:3]:
+                    view.fail("P33", f"epoch {a.low} answered, and later epoch {b.low}", a, b)
             leaders = {}
-            for term in (term for term in terms if not term.what["forward"]):
+            for line in (line for line in self.of["leading"] if self.era_of(line) == era):
+                if (first := leaders.setdefault((line["cell"], line["term"]), line))["node"] != line["node"]:
+                    view.fail("P33", f"two coordinators led cell {line['cell']} in term {line['term']}", first, line)
+            for term in (term for term in terms if not term.what["forward"] and len(self.cells) == 1):
                 if leaders.setdefault(term.low, term).what["node"] != term.what["node"]:
                     view.fail("P33", f"two coordinators answered in epoch {term.low}", leaders[term.low], term)
             reads = [
@@ -631,6 +655,7 @@ class Record:
             "minutes": self.run["minutes"],
             "faults asked": ",".join(self.run["faults"]),
             "embedded": self.run["embedded"],
+            "tenants in each cell": dict(collections.Counter(self.homes.values())),
             "finished": bool(self.of["end"]),
             "calls": len(calls),
             "answered": len(times),
@@ -641,8 +666,12 @@ class Record:
             "ends": dict(ends),
             "faults": len(self.of["fault"]),
             "by kind": dict(collections.Counter(fault.get("name", fault["what"]) for fault in self.of["fault"])),
-            "terms": len({c["reply"]["epoch"] for c in calls if c["op"] == "overview" and c["status"] == 200}),
+            "terms": len(
+                {(c.get("cell", 0), c["reply"]["epoch"]) for c in calls if c["op"] == "overview" and c["status"] == 200}
+            ),
             "proofs verified": len(self.to_verify),
+            "of over three witnesses": sum(self.statements[key[0]]["witnesses"] > 3 for key in self.to_verify),
+            "retirements": sum(c["op"] == "retire" and c["status"] == 200 for c in calls),
             "by the second verifier": self.second.count("accepted"),
             "verdicts": len(self.verdicts),
             "bundles verified": len(self.judged),

@@ -9,6 +9,7 @@ import time
 import traceback
 import urllib.request
 
+from answers import feed_of
 from cluster import S3_KEY, now, sh
 from faults import Faults
 from programs import SHARDPROOF
@@ -139,14 +140,15 @@ class Nemesis(Faults):
                     for job in own
                 ]
                 list(pages(tenant.name, "/v1/proofs?", lambda page: page["proofs"], max(0, frontier - 40)))
-            verdicts = list(pages("market", "/v1/verdicts?", list))
-            for verdict in verdicts[-20:]:
-                get("market", f"/v1/evidence/{verdict['evidence']}", 3)
-            return {
-                "jobs": self.record.blob(json.dumps(jobs).encode()),
-                "verdicts": len(verdicts),
-                "receipts": sum(1 for _ in pages("market", "/v1/receipts?", list)),
-            }
+            held = {"jobs": self.record.blob(json.dumps(jobs).encode())}
+            for cell in c.cells:
+                query = f"cell={cell}&" * (len(c.cells) > 1)
+                verdicts = list(pages("market", f"/v1/verdicts?{query}", list))
+                for verdict in verdicts[-20:]:
+                    get("market", f"/v1/evidence/{verdict['evidence']}", 3)
+                held[feed_of("verdicts", cell)] = len(verdicts)
+                held[feed_of("receipts", cell)] = sum(1 for _ in pages("market", f"/v1/receipts?{query}", list))
+            return held
         except LookupError as error:
             return {"error": str(error)}
         finally:
@@ -206,7 +208,7 @@ class Nemesis(Faults):
         t0 = now()
         self.release(c.coordinators)
         time.sleep(12)
-        refused = now() - self.world.answered > 4
+        refused = now() - self.world.answered > 4 or len(c.cells) > 1 and not c.await_leaders(4)
         self.record.add("after-rollback", how=how, refused=refused, answered=self.world.answered > t0)
         if refused:
             self.hold(c.coordinators)

@@ -33,8 +33,13 @@ class History(View):
             ),
             default=0,
         )
-        answered = sorted(call["t1"] for calls in self.calls.values() for call in calls if call["status"] == 200)
+        answers = group()  # When each cell's leader answered.
+        for call in sorted((call for calls in self.calls.values() for call in calls), key=lambda call: call["t1"]):
+            if call["status"] == 200:
+                answers[call.get("cell", record.home(call["who"]))].append(call["t1"])
+        answers.pop(None, None)
         for (tenant, batch), seen in self.seen.items():
+            answered = answers[record.home(tenant)]
             name, jobs = f"{tenant}/{batch}", [each for each in seen if each.job]
             if not jobs:
                 continue
@@ -223,7 +228,8 @@ class History(View):
             ):
                 self.fail("P21", f"a sound {op} of {name} got {call['reply']}", call)
             if code == "not_found" and (op == "open" or call.get("way") in ("one", "inputs")):
-                reads = self.circuits.get((call["who"], record.statements[call["statement"]]["circuit"]), ())
+                circuit = call["who"], record.statements[call["statement"]]["circuit"]
+                reads = () if self.may_be_retired(*circuit, call["t0"], call["t1"]) else self.circuits.get(circuit, ())
                 if any(read.what and read.t1 < call["t0"] for read in reads) and (
                     not record.cuts or "circuit" not in call["reply"]["message"]
                 ):
@@ -346,7 +352,7 @@ class History(View):
         verdicts = {number: reads[0] for number, reads in self.entries["verdicts"].items()}
         for call in (call for call in self.calls["verdicts"] if call["status"] == 200 and call["who"] != "market"):
             numbers = [entry["number"] for entry in call["reply"]]
-            for number, (known, verdict) in verdicts.items():
+            for (_, number), (known, verdict) in verdicts.items():
                 if (
                     verdict["tenant"] == call["who"]
                     and known["t1"] < call["t0"]
@@ -371,8 +377,16 @@ class History(View):
             for number, reads in sorted(self.entries["receipts"].items())
         }
         by_run, proved = {}, group()
-        for number, (call, signed) in receipts.items():
-            receipt, previous = signed["receipt"], receipts.get(number - 1)
+        homes = {}
+        for (cell, number), (call, entry) in [*verdicts.items(), *receipts.items()]:
+            entry = entry.get("receipt", entry)
+            home, known = homes.setdefault(entry["tenant"], (cell, call))
+            if not home == cell == entry.get("cell", 0):
+                self.fail(
+                    "P96", f"{entry['tenant']} is of cell {home}, and has entry {number} of cell {cell}", known, call
+                )
+        for (cell, number), (call, signed) in receipts.items():
+            receipt, previous = signed["receipt"], receipts.get((cell, number - 1))
             digest = record.digest(json.dumps(receipt, sort_keys=True, separators=(",", ":")).encode())
             if (
                 (digest, receipt["number"], signed["signer"]) != (signed["digest"], number, record.run["signer"])
@@ -439,7 +453,7 @@ class History(View):
                 ):
                     self.fail("P53", f"receipt {number} pays {address[:10]} ({behaviour}) for a lie", call)
         for call in (call for call in self.calls["receipts"] if call.get("after") and call["t0"] > since):
-            known, ours = receipts.get(call["start"] - 1, (None, None))
+            known, ours = receipts.get((call.get("cell", 0), call["start"] - 1), (None, None))
             if ours and (
                 code_of(call) == "forked"
                 and ours["digest"] == call["after"]
@@ -458,7 +472,9 @@ class History(View):
                 rows = collections.Counter(
                     int(row[column]) for row in csv.DictReader(record.blob(call["reply"]["blob"]).decode().splitlines())
                 )
-                for number, (known, entry) in entries.items():
+                for (cell, number), (known, entry) in entries.items():
+                    if cell != call.get("cell", 0):
+                        continue
                     due = (
                         1 if feed == "verdicts" else sum(len(worker["lines"]) for worker in entry["receipt"]["workers"])
                     )
@@ -508,11 +524,11 @@ class History(View):
             final = max(self.seen.get((tenant, batch), ()), key=version, default=None)
             if calls and final and final.state == "skipped" and not era:
                 self.fail("P50", f"{tenant}/{batch} is skipped, and has a proved receipt", final, calls[0])
-        if is_last and receipts and sorted(receipts) == list(range(len(receipts))):
+        if is_last and receipts and all(not number or (cell, number - 1) in receipts for cell, number in receipts):
             files = (
                 (
                     "receipts.json",
-                    json.dumps([{"number": n, "receipt": signed} for n, (_, signed) in receipts.items()]).encode(),
+                    json.dumps([{"number": n, "receipt": signed} for (_, n), (_, signed) in receipts.items()]).encode(),
                 ),
             )
             code, said = tool(
