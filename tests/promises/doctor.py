@@ -292,6 +292,31 @@ def thin_backup(r):
     )
 
 
+def second_cell(r):
+    call = calls(r, "receipts", lambda c: c["reply"] and c["cell"] == 1)[0]
+    add(r, call, cell=0, start=10**5, after=None, reply=[call["reply"][0] | {"number": 10**5}])
+
+
+def convict_elsewhere(r):
+    r.index()
+    known, verdict = min(r.verdicts.values(), key=lambda each: each[0]["t1"])
+    tenant, batch = next(
+        job for job, sent in r.writes.items() if r.home(job[0]) != verdict["cell"] and sent[0]["t0"] > known["t1"] + 6
+    )
+    log = r.logs[verdict["worker"]]
+    request = next(event for event in log if event["event"] == "seen")
+    log.append(request | {"tenant": tenant, "batch": batch, "at_ms": line(r, "end")["t0"] * 1000})
+
+
+def after_retirement(**answer):
+    def change(r):
+        retired = calls(r, "retire")[0]
+        ready = calls(r, "circuit", lambda c: c["circuit"] == retired["circuit"] and c["reply"]["state"] == "ready")[0]
+        add(r, ready, at=retired["t1"] + 0.001, who=retired["who"], **answer)
+
+    return change
+
+
 def old_history(r):
     call = calls(r, "receipts", lambda c: c["reply"])[-1]
     value = json.loads(r.blob(call["reply"][-1]["blob"]))
@@ -440,6 +465,14 @@ DOCTORS = {
     "P90": lambda r: receipt(r, lambda receipt, _: receipt["workers"][0]["lines"][0].update(credit="unchecked")),
     "P91": lambda r: line(r, "observed").update(promise="P91", held=False),
     "P92": lambda r: add(r, {"kind": "observed", "promise": "P92", "what": "nobody leads", "held": False}),
+    "P98": lambda r: add(r, calls(r, "receipts")[0], op="no-cell"),
+    "P99": after_retirement(),
+    "P99 by a lost key": after_retirement(op="key", status=404, reply={"code": "not_found", "message": "no"}),
+}
+WITH_CELLS = {
+    "P33 in a cell": lambda r: add(r, line(r, "leading"), node="another"),
+    "P96": second_cell,
+    "P97": convict_elsewhere,
 }
 # These break no promise, and once got an alarm.
 HARMLESS = {"P44 with a verdict that was destroyed unread": challenge_before_a_disaster()}
@@ -450,7 +483,7 @@ def main():
     original.sample = 0
     frozen, missed = pickle.dumps((original.lines, original.logs)), 0
     before = {(each.promise, each.what) for each in original.check()}
-    for promise, change in (DOCTORS | HARMLESS).items():
+    for promise, change in (DOCTORS | (WITH_CELLS if len(original.cells) > 1 else {}) | HARMLESS).items():
         if sys.argv[2:] and promise.split()[0] not in sys.argv[2:]:
             continue
         record = copy.copy(original)

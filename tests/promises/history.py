@@ -535,7 +535,7 @@ class History(View):
                 files, "tally", "--signer", record.run["signer"], "receipts.json", "--from", "0", "--json"
             )
             if code:
-                self.fail("P49", f"tally refuses the feed: {said[:200]}", receipts[0][0])
+                self.fail("P49", f"tally refuses the feed: {said[:200]}", receipts[min(receipts)][0])
             for name, claim in record.claims.items() if record.is_whole and not era else ():
                 code, said = tool(
                     files + (("claim.json", claim),),
