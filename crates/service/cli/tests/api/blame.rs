@@ -83,9 +83,11 @@ async fn crash_after_a_false_table(is_stored: bool) -> (usize, usize) {
     service.cluster.fleet.add(logging(format!("--control={}", control.display()))).unwrap();
     let liar = service.cluster.fleet.workers().remove(0);
     let is_on_its_way = Arc::new(AtomicBool::new(false));
-    let has_come = is_on_its_way.clone();
+    let (has_come, logs) = (is_on_its_way.clone(), service.cluster.logs());
     site.bucket.meddle(move |line| {
         (line.starts_with("PUT") && line.contains("_journals")).then_some(())?;
+        // An earlier barrier's replies may go to the bucket too.
+        read_logs(&logs).unwrap().iter().find(|record| record.event == Event::Lie)?;
         // The attempt must not end, or this leader would find the liar.
         if !has_come.swap(true, SeqCst) {
             fs::write(&control, "wait:600000").unwrap();
