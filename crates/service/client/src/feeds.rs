@@ -11,7 +11,13 @@ use crate::{Client, Error};
 impl Client {
     /// The service's cells, in order. A tenant sees only its own.
     pub async fn cells(&self) -> Result<Vec<CellStatus>, Error> {
-        self.transport.get("/v1/cells").await
+        match self.transport.get("/v1/cells").await {
+            // A market upgrades its commands first, so the service may be from before cells.
+            Err(error) if error.code() == Some(ErrorCode::NotFound) => {
+                Ok(vec![CellStatus { cell: 0, leader: None }])
+            }
+            cells => cells,
+        }
     }
 
     /// A client that reads the feeds, workers and counts of this cell alone.

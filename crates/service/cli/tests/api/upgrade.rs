@@ -61,6 +61,10 @@ async fn a_rolling_upgrade_fails_no_job_and_blames_nobody() {
         let mut coordinators: Vec<_> = cluster.coordinators.iter().collect();
         coordinators.sort_by_key(|each| each.api == *leader);
         progress().await;
+        // A market upgrades its commands before the service.
+        let market = cluster.operator().unwrap();
+        eventually("a receipt", async || !market.receipts_after(&[]).await.unwrap().is_empty())
+            .await;
         install_ours(&installed);
         for coordinator in coordinators {
             progress().await;
