@@ -20,11 +20,16 @@ impl Ledger {
         self.check_writer(name)?;
         self.check_records(name)?;
         let (tenant, events) = (self.tenant(name).clone(), self.events.len());
-        let Self { circuits, uploads, live, admitted, counts, .. } = &*self;
-        let shared =
-            (circuits.clone(), uploads.clone(), live.clone(), admitted.clone(), counts.clone());
+        let shared = (self.circuits.clone(), self.admitted.clone(), self.counts.clone());
+        let own = self.uploads.iter().filter(|(_, upload)| upload.record.tenant == name);
+        let uploads = Vec::from_iter(own.map(|(&id, upload)| (id, upload.clone())));
         contain(|| call(self)).unwrap_or_else(|panic| {
-            (self.circuits, self.uploads, self.live, self.admitted, self.counts) = shared;
+            (self.circuits, self.admitted, self.counts) = shared;
+            // These grow with the backlog, so no call may pay for a copy of them.
+            self.uploads.retain(|_, upload| upload.record.tenant != name);
+            self.uploads.extend(uploads);
+            self.live.retain(|_, (owner, _)| owner != name);
+            self.live.extend(tenant.live().map(|(run, batch, _)| (run, (name.into(), batch))));
             *self.tenant(name) = tenant;
             self.events.truncate(events);
             Err(refusal(name, &panic))

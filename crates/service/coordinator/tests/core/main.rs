@@ -20,4 +20,5 @@ mod slicing;
 mod spreading;
 mod trial;
 mod twins;
+mod undo;
 mod wiring;
