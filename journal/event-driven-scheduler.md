@@ -1,5 +1,7 @@
 # A scheduler whose cost follows what changed
 
+The scheduler was written in 9a994f2, and taken out by the next commit because it missed one timed target. It came back in 269232b7. [Rebalancing](rebalancing.md) has the causes of such misses, and [crews](crews.md) a design that lost to it.
+
 ## The problem
 
 More workers made the service slower: 9.1 tiny jobs a second with 64 workers, and 1.7 with 1,000. Every look read every live run, sorted the fleet, made every worker's forecast again,
@@ -32,7 +34,7 @@ The "after" column was taken before the last changes, which touch only lone jobs
 
 ## What was built, and what each part gains
 
-[The manual](../docs/scheduling.md#what-scheduling-costs) has the rules.
+`docs/scheduling.md` has the rules.
 
 **The agenda, the rosters, the index of key holders and sampled offers** went in together, since each replaces one of the passes of a look. They give the fall in scheduling time.
 A worker's lateness and its expected answers are now functions of the time, from two numbers for each lane, so a forecast stays true until the worker's books change.
@@ -40,7 +42,7 @@ The hedging budget and the shared slack went in with them, and were not measured
 
 **A census remains.** Exact running sums of speeds would need an event for every fading of a measurement. A pass whose period grows with the fleet is simpler, and costs a fixed share of the thread.
 
-**Admission by idle time** gives the 96%. Two other designs lost:
+**Admission by idle time** is in the 96%, and was not measured alone against the fixed mark. Two other designs lost:
 
 | 32 jobs in flight | busy |
 |---|---:|
@@ -48,8 +50,8 @@ The hedging budget and the shared slack went in with them, and were not measured
 | Counting a share of the later barriers too, with each backstop copy lowering the mark | 90% |
 | The same, lowering it three times as much | 89% |
 
-**Downloads fed on themselves.** That is why the old scheduler never recovered from a cold start under faults. A busy store made workers late, each lateness was a miss, and each miss restarted the fading of the sum.
-The mean penalty reached 28 s of a possible 30. Differences in penalties then outweighed the charge for a download, so chunks left their keys. Meanwhile the backstop drew workers who lacked the keys.
+**Downloads fed on themselves.** That is probably why the old scheduler never recovered from a cold start under faults. A busy store made workers late, each lateness was a miss, and each miss restarted the fading of the sum.
+With the agenda alone, and the first benchmark's unlimited downloads, the mean penalty reached 28 s of a possible 30. Differences in penalties then outweighed the charge for a download, so chunks left their keys. Meanwhile the backstop drew workers who lacked the keys.
 
 | 16 circuits on 250 workers, from cold | median | 99% | keys for a job |
 |---|---:|---:|---:|
@@ -95,9 +97,30 @@ For one reply, of which a job of 256 chunks has 2,560:
 
 So the link comes first, then signatures, and the scheduler last. Fifteen jobs a second need 2.3 Gbit/s and four cores for signatures.
 
+## Profiles of the real core thread
+
+These are `perf` samples of a coordinator on a machine that ran at two to ten times its cores. Only the shares mean much. The jobs had 256 tiny chunks, twelve in flight.
+
+| build, workers | planning, of the core thread | the backstop | hedging | finding the next deadline |
+|---|---:|---:|---:|---:|
+| The earlier scheduler, 64 | 92% | over 22% | | |
+| This one, 64 | 82% | 36% | 15% | 9% |
+| With cheaper visits, 1,000 | 39% | 4% | 7% | under 4% |
+
+The last row has another fleet and another load, so it does not give that change's gain by itself. Starved workers make every request overdue, and each visit then looked up every request's workers three times, and its key holders too.
+Now placement reads a request's own list, hedging keeps its own period, and the backstop passes over holders while nobody is idle. What remains is spread thinly: the allocator has about a quarter, and building orders 9%.
+
+**A backlog.** With 4,000 tiny jobs live, half of the core thread went to the ledger, which copied its indexes for each call, in case of a panic. It now rebuilds them after one.
+In one run each, with 250 tenants offering 600 jobs a second, the rate at 4,000 live jobs rose from 51 proofs a second to 84. Up to 7,500 live jobs it was between 56 and 97, on a machine whose load kept changing. The tenants could not reach 10,000 in the 100 s.
+
+**Joining.** 10,000 workers in hives of 500 had all joined after 5.8 s, in one run on loopback.
+
 ## What is left
 
-- A fleet in which a third of the workers keep slowing threefold has 4.4% of its requests asked twice. A test that holds it to 3% is expected to fail.
+- A fleet in which a third of the workers keep slowing threefold has 4.4% of its requests asked twice, against an aim of 3%, and its test is expected to fail. Placement's hedges are 0.7%, within their budget. The rest are the backstop's copies, nearly all of a run's first step.
+  That barrier waits behind earlier runs for over an allowance, and the backstop's promise then gives its last requests to every worker who has finished. [Holding requests at the leader](crews.md#holding-the-first-step-at-the-leader) did not help. Later admission should, but lowered the fleet's use above.
+- On a machine so busy that its workers starve, over a fifth of real requests are asked twice.
+- In that backlog, receipts were issued at about 15 a second, and fell thousands behind. The cause is not traced.
 - A visit reads all of a run's wanted requests, not only the changed ones.
 - 64 circuits that all start cold at full load on 1,000 workers overload the store for about three minutes, mostly with the backstop's copies. The backlog then drains.
 - Admission takes each thread to have 1 GiB, since workers do not report their memory. Nothing yet keeps a worker with too little from rebuilding its chunks.

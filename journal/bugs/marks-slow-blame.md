@@ -59,7 +59,9 @@ After other lies, blame takes about 290 ms, and the fleet then needs about 200 m
 
 ## A liar can more than double a full-size job
 
-**Not fixed.** `one_liar_at_most_doubles_a_full_size_job` fails: with `garbage`, the last job takes 7.21 s, and 7.08 s are allowed. The fix above changes none of its times.
+**Fixed since,** [in placement](../rebalancing.md), which also gave the test with a new leader a margin. What follows is the earlier attempt.
+
+`one_liar_at_most_doubles_a_full_size_job` fails: with `garbage`, the last job takes 7.21 s, and 7.08 s are allowed. The fix above changes none of its times.
 It passed at 80150ee, with 7.38 s against 7.54. Since then a clean job has gained more than the slowest spoiled one. The test keeps its limit and seed, and is expected to fail. It also fails outright beyond 7.38 s, and false wires have a test of their own, which passes.
 Blame is 0.28 s of that job. Its heavy barriers are about a quarter slower than usual in both attempts, which fits one chunk on the fleet's slowest kind of machine.
 
