@@ -235,7 +235,10 @@ async fn bans_and_revocations_hold_in_every_cell_and_in_later_ones() {
     assert_eq!(records.len(), 1, "it was acknowledged before cell 1 had it");
 
     coordinator.process.restart().unwrap();
-    service.operator.add_cells(3).await.unwrap();
+    let token = service.cluster.credentials.operator(&[]).unwrap().token;
+    let mut add = std::process::Command::new(env!("CARGO_BIN_EXE_shardproof"));
+    let added = add.args(["cells", "--count", "3", "--url", &coordinator.api, "--token", &token]);
+    assert!(String::from_utf8(added.output().unwrap().stdout).unwrap().contains("cell 2: "));
     banned_in(2).await;
 }
 

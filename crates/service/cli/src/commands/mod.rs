@@ -1,6 +1,7 @@
 //! One file a command, each with its `Args` and its `run`.
 
 mod backup;
+mod cells;
 mod ceremony;
 mod certify;
 mod circuits;
@@ -78,6 +79,7 @@ pub enum Command {
     #[command(flatten)]
     Steer(steer::Args),
     Workers(workers::Args),
+    Cells(cells::Args),
     /// List the workers that were convicted, and their evidence. A tenant sees those of its own jobs.
     Verdicts(Feed),
     Receipts(receipts::Args),
@@ -142,6 +144,7 @@ impl Command {
             Self::Relay(args) => relay::run(*args, output),
             Self::Steer(args) => steer::run(args, output),
             Self::Workers(args) => workers::run(args, output),
+            Self::Cells(args) => cells::run(args, output),
             Self::Verdicts(args) => verdicts::run(args, output),
             Self::Receipts(args) => receipts::run(args, output),
             Self::Tally(args) => tally::run(args, output),
