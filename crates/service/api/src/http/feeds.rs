@@ -116,7 +116,7 @@ async fn get_evidence(
     let allowance = api.intake.allowances.of(caller.account());
     let leader = api.node.leader()?;
     if !leader.verdict_with(digest).await?.is_some_and(|verdict| is_visible(&caller, &verdict)) {
-        let cells = unnamed_cells(&leader, named, caller.tenant()).await?;
+        let cells = unnamed_cells(&api, &leader, named, caller.tenant()).await?;
         return evidence_elsewhere(&api, 1..cells, digest, &headers).await;
     }
     let shop = &leader.shop;
@@ -185,17 +185,22 @@ async fn export_receipts(
 
 /// How many cells a call may mean. A tenant's means its own, and one that names none has come to cell 0.
 pub(super) async fn unnamed_cells(
+    api: &Api,
     leader: &Leader,
     named: InCell,
     tenant: Option<&str>,
 ) -> Answer<u32> {
-    Ok(if named.cell.is_some() || tenant.is_some() { 1 } else { leader.cell_count().await? })
+    Ok(if named.cell.is_some() || tenant.is_some() {
+        1
+    } else {
+        api.cells.all_nodes(leader).await?.len() as u32
+    })
 }
 
 /// A market that took one cell's feed for the whole would underpay, so it must say which it means.
 async fn feed_leader(api: &Api, named: InCell, tenant: Option<&str>) -> Answer<Leader> {
     let leader = api.node.leader()?;
-    match unnamed_cells(&leader, named, tenant).await? {
+    match unnamed_cells(api, &leader, named, tenant).await? {
         1 => Ok(leader),
         cells => Err(refuse(
             ErrorCode::BadRequest,

@@ -9,14 +9,16 @@
 use std::time::Duration;
 
 use shardproof_protocol::Id;
-use shardproof_protocol::api::{ApiError, MAX_CELLS};
-use shardproof_store::SeenMarks;
+use shardproof_protocol::api::ApiError;
+use shardproof_store::{Sealed, SeenMarks, Term};
 use tokio::time::{sleep, timeout};
 
 use super::{Cells, PATIENCE, patiently, unavailable};
 use crate::{Leader, opening};
 
 const RETRY_PAUSE: Duration = Duration::from_secs(2);
+/// The notice that names the latest history in which cell 0 has found all cells.
+const SURVEYED: &str = "surveyed";
 
 impl Cells {
     /// Adds the cells that this coordinator's options ask for.
@@ -45,15 +47,29 @@ impl Cells {
         Ok(())
     }
 
-    /// Lists the cells that a restore has made cell 0 forget.
-    pub(super) async fn survey(&self, leader: &Leader) -> Result<(), ApiError> {
+    /// Lists the cells that a restore has made cell 0 forget. One that is lost is listed too if a
+    /// later one is not, and then waits for its own restore.
+    pub(super) async fn survey(&self, leader: &Leader, term: &Sealed) -> Result<(), ApiError> {
         let _turn = self.founding.lock().await;
-        for cell in leader.directory().await?.count()..MAX_CELLS {
-            let why =
-                |error| unavailable(format!("cannot tell if there is a cell {cell}: {error}"));
-            let Some(deployment) = self.site.owner(cell).await.map_err(why)? else { break };
-            leader.list_cell(Id(deployment.0)).await?;
+        if self.node(0).metadata.notice(SURVEYED).await.map_err(unavailable)? == leader.history.0 {
+            return Ok(());
         }
+        let why = |error| unavailable(format!("cannot tell which cells there are: {error}"));
+        let mut next = leader.directory().await?.count();
+        for cell in self.site.candidates(&leader.shop.blobs).await.map_err(why)? {
+            if cell >= next
+                && let Some(deployment) = self.site.owner(cell).await.map_err(why)?
+            {
+                for _lost in next..cell {
+                    leader.list_cell(Id(opening::nonce(&*leader.shop.host).to_be_bytes())).await?;
+                }
+                leader.list_cell(Id(deployment.0)).await?;
+                term.await_mark().await.map_err(unavailable)?;
+                next = cell + 1;
+            }
+        }
+        // Without it, the next term only looks again.
+        drop(term.post(SURVEYED, leader.history.0.into()).await);
         Ok(())
     }
 

@@ -61,7 +61,7 @@ impl Liaison<'_> {
         let (cells, leader, is_first) = (self.cells, self.leader, self.node.cell() == 0);
         if is_first {
             if leader.is_restored() {
-                cells.survey(leader).await?;
+                cells.survey(leader, self.term).await?;
             }
             *self.history() = Some(leader.history);
         }
@@ -125,8 +125,14 @@ impl Liaison<'_> {
         if self.node.cell() == 0 && pointer.is_none() {
             until(LOOKING_PERIOD, || self.leader.has_listed_a_cell().then_some(())).await;
         }
+        // Until cell 0 has been read, the former leader's word stands. Bans must not wait for that.
+        let former = match pointer {
+            Some(at) => Register::read(&*self.node.metadata, at).await.map_err(unavailable)?,
+            None => None,
+        };
+        let former = former.map(|register| register.history).unwrap_or_default();
         loop {
-            let history = until(GLANCE, || *self.history()).await;
+            let history = self.history().unwrap_or(former);
             let draft = self.leader.peek(move |driver| {
                 let (directory, revoked) =
                     driver.core.ledger(|it| (it.directory().clone(), it.revoked().clone()));

@@ -4,8 +4,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use shardproof_protocol::Id;
-use shardproof_store::{Blobs, Deployment, Error, Metadata, SeenMarks, StoreConfig};
+use shardproof_protocol::{Id, api::MAX_CELLS};
+use shardproof_store::{Blobs, CELLS, Deployment, Error, Metadata, SeenMarks, StoreConfig};
 
 /// The stores of the cells after the first. The simulator has its own.
 #[async_trait]
@@ -16,7 +16,12 @@ pub trait Site: Send + Sync {
     /// The cell's stores, founded or not.
     async fn stores(&self, cell: u32) -> Result<(Arc<dyn Metadata>, Blobs), Error>;
 
-    /// The deployment that is in them, if there is one.
+    /// The cells that may have a deployment, in order, given the `first` cell's bucket.
+    async fn candidates(&self, _first: &Blobs) -> Result<Vec<u32>, Error> {
+        Ok((1..MAX_CELLS).collect())
+    }
+
+    /// The deployment that is in a cell's stores, if there is one.
     async fn owner(&self, cell: u32) -> Result<Option<Deployment>, Error> {
         self.stores(cell).await?.1.owner().await
     }
@@ -55,6 +60,17 @@ impl Site for StoreSite {
 
     async fn stores(&self, cell: u32) -> Result<(Arc<dyn Metadata>, Blobs), Error> {
         self.stores.of_cell(cell)?.open().await
+    }
+
+    async fn candidates(&self, first: &Blobs) -> Result<Vec<u32>, Error> {
+        let (shared, mut all) = (first.folders(CELLS).await?, Vec::new());
+        for cell in 1..MAX_CELLS {
+            let StoreConfig { s3, s3_bucket, .. } = self.stores.of_cell(cell)?;
+            let is_apart =
+                s3.is_empty() || s3 != self.stores.s3 || s3_bucket != self.stores.s3_bucket;
+            all.extend((is_apart || shared.contains(&cell.to_string())).then_some(cell));
+        }
+        Ok(all)
     }
 
     async fn owner(&self, cell: u32) -> Result<Option<Deployment>, Error> {
