@@ -47,6 +47,17 @@ One that has stepped down for a handicap makes no bid for ten minutes, or it wou
 - **A moved worker counted as silent,** which deposes a leader, and as proven, for which the next one waits. Its old cell now forgets it.
 - **Memory.** The budgets for keys, calculators and replays, and the cache of keys, belong to the coordinator and not to each cell.
 
+## Measurements
+
+One build, on 32 quiet cores, with the stores in memory. One and four cells took turns, three times. Every proof verified.
+
+`scripts/time-cells` pins each of four coordinators to one core, so that leaders are the limit: 128 workers, 16 tenants, and 32 jobs of 256 tiny chunks in flight.
+One cell finished 2.22, 2.02 and 1.96 jobs a second, and four finished 9.26, 10.56 and 9.82. That is 4.9 times. It is more than four because a job costs a leader less when it has a quarter of the runs and workers: 0.39 s of CPU against 0.59 s.
+In one run with one cell, the count of the core's time started again, so that overloaded leader probably lost its term. We did not keep its log.
+
+`bench --network loopback --coordinators 4 --cells 4 --workers 16 --gates 2^12 --chunk-size 2^10 --tenants 4 --rate 20 --even --jobs 320 --kill-leader-at-s 10` kills one coordinator.
+The slowest job from the ninth second on took 5.9, 3.0 and 3.3 s in its cell, and 0.93, 0.68 and 1.24 s in the others. Those include a job's usual time. We aimed for 5 s and 1 s, and missed each once. A frozen coordinator was not timed.
+
 ## What failed
 
 - We wanted a task for each cell's node. Rust cannot prove that future `Send`, because of async closures in the store. So elections and marks of all cells share one task, and each core has its own, as before.
@@ -54,3 +65,5 @@ One that has stepped down for a handicap makes no bid for ten minutes, or it wou
 - Seed 37 with three cells never ended. All four tenants had come before the second cell, so eleven clients repeated their calls at one cell, eight times a second each, without waiting. The slowest simulated store takes about 150 writes a second, and we reckon that they asked for 176, so uploads expired in the queue.
   No seed with one cell has more than eight clients. With more, each now repeats half as often.
 - Seed 1000000000039 never got its second cell. The founder's term in cell 0 ended just as it won the new cell's election, and a simulated lease ran out only with its process. In etcd it runs out two seconds after the last pulse, and now it does in the simulator too.
+- An independent review found four faults by reading. The search after a restore stopped at the first lost cell, and so dropped an intact one behind it. It ran at every later term too, where the stores of a cell that was not yet added could hold it up.
+  A feed that named no cell did not wait for it. And a new leader posted no bans until it had read cell 0. All four are fixed.
