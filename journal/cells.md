@@ -67,3 +67,5 @@ The slowest job from the ninth second on took 5.9, 3.0 and 3.3 s in its cell, an
 - Seed 1000000000039 never got its second cell. The founder's term in cell 0 ended just as it won the new cell's election, and a simulated lease ran out only with its process. In etcd it runs out two seconds after the last pulse, and now it does in the simulator too.
 - An independent review found four faults by reading. The search after a restore stopped at the first lost cell, and so dropped an intact one behind it. It ran at every later term too, where the stores of a cell that was not yet added could hold it up.
   A feed that named no cell did not wait for it. And a new leader posted no bans until it had read cell 0. All four are fixed.
+- The independent check of the promises put both stores and every coordinator's disk back (seed 500942, three cells). After the outage all workers took the first welcome, from cell 0, and stopped it. Nobody showed a mark to cells 1 and 2, which served old state for 8 s.
+  A worker now shows every coordinator its marks of up to eight cells as it dials, and the gateway shows each to that cell's terms, whichever cell the worker serves.

@@ -299,3 +299,25 @@ async fn a_cell_may_have_stores_of_its_own() {
     assert_eq!(bucket.folders("").await.unwrap(), ["cells"]);
     assert!(!bucket.list("cells/1/keys").await.unwrap().is_empty());
 }
+
+#[tokio::test]
+async fn a_worker_that_now_serves_another_cell_still_shows_that_one_was_put_back() {
+    let service = Service::start(1, |plan| plan.cells = 2).await;
+    let (tenants, coordinator) = (service.tenants(2).await, &service.cluster.coordinators[0]);
+    let old = service.folder.path().join("old");
+    coordinator.process.kill();
+    let mut copy = std::process::Command::new("cp");
+    assert!(copy.arg("-a").args([&coordinator.disk, &old]).status().unwrap().success());
+    coordinator.process.restart().unwrap();
+    service.prove(&tenants[1]).await;
+    service.prove(&tenants[0]).await;
+
+    coordinator.process.kill();
+    std::fs::remove_dir_all(coordinator.disk.join("cells")).unwrap();
+    std::fs::rename(old.join("cells"), coordinator.disk.join("cells")).unwrap();
+    let files = std::fs::read_dir(&coordinator.disk).unwrap().flatten();
+    let seen = files.filter(|file| file.file_name().to_string_lossy().starts_with("seen-marks"));
+    seen.for_each(|file| std::fs::remove_file(file.path()).unwrap());
+    coordinator.process.restart().unwrap();
+    service.await_log("a worker or a client has seen later marks").await;
+}

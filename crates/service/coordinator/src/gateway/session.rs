@@ -5,9 +5,9 @@ use std::convert::Infallible;
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
-use futures::{FutureExt, future::select_all};
+use futures::{FutureExt, future::join_all, future::select_all};
 use shardproof_protocol::api::ErrorCode;
-use shardproof_protocol::wire::pb;
+use shardproof_protocol::wire::{MAX_SEEN, SEEN_HEADER, pb};
 use shardproof_protocol::{Address, Admitted, NotAdmitted, Order, Report};
 use tokio::sync::mpsc;
 use tonic::{Status, Streaming};
@@ -39,6 +39,11 @@ pub(super) fn start(
     call: tonic::Request<Streaming<pb::FromWorker>>,
 ) -> mpsc::Receiver<Outgoing> {
     let (outbox, outbound) = mpsc::channel(OUTBOX);
+    let seen = call.metadata().get_all(SEEN_HEADER).iter().take(MAX_SEEN).filter_map(|header| {
+        let (cell, token) = header.to_str().ok()?.split_once(':')?;
+        Some(show_mark(shared.clone(), worker, cell.parse().ok()?, token.into()))
+    });
+    let seen = join_all(Vec::from_iter(seen)).then(|_| std::future::pending::<Infallible>());
     let (seek, inbound) = (pb::Seek::from_headers(call.metadata()), call.into_inner());
     tokio::spawn(async move {
         let mut session = Session {
@@ -58,9 +63,24 @@ pub(super) fn start(
                 let _ = outbox.send(Err(why)).await;
             }
             () = outbox.closed() => {}
+            never = seen => match never {},
         }
     });
     outbound
+}
+
+/// Shows a worker's token to each term of that cell here. After an outage the worker may serve
+/// another cell, and this one would then never learn that its stores were put back.
+async fn show_mark(shared: Arc<Shared>, worker: Address, cell: usize, token: String) -> Option<()> {
+    let mut counters = shared.counters.subscribe();
+    let mut terms = counters.wait_for(|all| cell < all.len()).await.ok()?[cell].terms.clone();
+    loop {
+        let term = terms.borrow_and_update().clone();
+        if let Some((_, term)) = term {
+            drop(term.hear(worker, &token).await);
+        }
+        terms.changed().await.ok()?;
+    }
 }
 
 struct Session {

@@ -6,7 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use shardproof_protocol::wire::pb;
+use rand::seq::SliceRandom;
+use shardproof_protocol::wire::{MAX_SEEN, SEEN_HEADER, pb};
 use shardproof_protocol::{LatestMark, Order};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio_stream::wrappers::UnboundedReceiverStream;
@@ -96,15 +97,29 @@ impl Session {
     }
 }
 
+/// The latest mark of each cell, in their order.
+pub(super) type Marks = Arc<[Arc<LatestMark>]>;
+
+/// What a worker shows each coordinator, whichever cell it will serve. With one cell, its hello does.
+fn seen(marks: &Marks) -> Vec<String> {
+    let tokens = marks.iter().map(|mark| mark.token()).enumerate();
+    let mut all = Vec::from_iter(tokens.filter(|(_, token)| !token.is_empty()));
+    all.shuffle(&mut rand::rng());
+    let most = if all.iter().any(|(cell, _)| *cell > 0) { MAX_SEEN } else { 0 };
+    all.into_iter().take(most).map(|(cell, token)| format!("{cell}:{token}")).collect()
+}
+
 /// Offers each session that one coordinator grants, for ever.
 pub(super) async fn keep_linked(
     dialer: Arc<Dialer>,
+    marks: Marks,
     mut seek: watch::Receiver<pb::Seek>,
     offers: mpsc::Sender<Session>,
 ) {
     let (mut last_trouble, mut backoff) = (String::new(), Backoff::default());
     loop {
-        let Err(error) = link(&dialer, &mut seek, &offers, &mut last_trouble, &mut backoff).await;
+        let Err(error) =
+            link(&dialer, &marks, &mut seek, &offers, &mut last_trouble, &mut backoff).await;
         let status = error.downcast_ref::<Status>();
         if status.is_some_and(|status| status.code() == Code::Ok) {
             continue;
@@ -120,6 +135,7 @@ pub(super) async fn keep_linked(
 
 async fn link(
     dialer: &Arc<Dialer>,
+    marks: &Marks,
     seek: &mut watch::Receiver<pb::Seek>,
     offers: &mpsc::Sender<Session>,
     last_trouble: &mut String,
@@ -129,6 +145,9 @@ async fn link(
     let (reports, outbound) = mpsc::unbounded_channel();
     let mut call = line.login.call(UnboundedReceiverStream::new(outbound));
     seek.borrow_and_update().add_to(call.metadata_mut());
+    for seen in seen(marks).iter().flat_map(|seen| seen.parse()) {
+        call.metadata_mut().append(SEEN_HEADER, seen);
+    }
     let mut orders = line.client.session(call).await?.into_inner();
     backoff.logged_in();
     let (cell, epoch) = loop {
