@@ -55,8 +55,10 @@ async fn follow(
     node: &Node,
     announce: watch::Sender<Option<(u64, Arc<dyn Term>)>>,
 ) -> Infallible {
+    let hearing = shared.counters.borrow()[node.cell() as usize].hearing.clone();
     // A worker's first home depends on the number of cells, so all must have their counters.
     let may_welcome = async |leader: Leader| {
+        hearing.send_replace(Some(leader.clone()));
         tokio::select! { () = cells.informed(&leader) => {}, () = leader.ended() => return false }
         let count = cells.count() as usize;
         shared.counters.subscribe().wait_for(|all| all.len() >= count).await.is_ok()
@@ -72,6 +74,7 @@ async fn follow(
             tokio::select! { () = leader.ended() => {}, never = payroll.run() => match never {} }
             announce.send_replace(None);
         }
+        hearing.send_if_modified(|leader| leader.take().is_some());
         tokio::time::sleep(POLL).await;
     }
 }

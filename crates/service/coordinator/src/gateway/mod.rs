@@ -104,6 +104,8 @@ struct Counter {
     blobs: Blobs,
     relay: Relay,
     terms: Terms,
+    /// The latest term, from its start. It must hear observers even while it welcomes nobody.
+    hearing: watch::Sender<Option<crate::Leader>>,
 }
 
 impl Counter {
@@ -115,6 +117,7 @@ impl Counter {
             relay: Relay::new(blobs.clone(), key_blobs),
             blobs,
             terms,
+            hearing: <_>::default(),
         })
     }
 }

@@ -73,11 +73,11 @@ pub(super) fn start(
 /// another cell, and this one would then never learn that its stores were put back.
 async fn show_mark(shared: Arc<Shared>, worker: Address, cell: usize, token: String) -> Option<()> {
     let mut counters = shared.counters.subscribe();
-    let mut terms = counters.wait_for(|all| cell < all.len()).await.ok()?[cell].terms.clone();
+    let mut terms = counters.wait_for(|all| cell < all.len()).await.ok()?[cell].hearing.subscribe();
     loop {
         let term = terms.borrow_and_update().clone();
-        if let Some((_, term)) = term {
-            drop(term.hear(worker, &token).await);
+        if let Some(leader) = term {
+            drop(leader.hear(&token, Some(worker)).await);
         }
         terms.changed().await.ok()?;
     }
