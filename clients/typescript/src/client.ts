@@ -189,10 +189,16 @@ export class Client {
   }
 
   async *#feeds<T>(name: string, last: Map<number, T>, cursor: (entry: T) => Query): AsyncGenerator<T> {
-    for (const { cell } of await this.call<CellStatus[]>("GET", "/v1/cells")) {
+    const cells = await this.call<CellStatus[]>("GET", "/v1/cells").catch((error) => {
+      // A market upgrades first, so the service may be from before cells.
+      if (!(error instanceof Refused && error.code === "not_found")) throw error;
+      return [{ cell: 0 }];
+    });
+    for (const { cell } of cells) {
+      const named = cells.length > 1 ? { cell } : {};
       let entry = last.get(cell);
       do {
-        const page = await this.call<T[]>("GET", `/v1/${name}`, { cell, ...(entry ? cursor(entry) : {}) });
+        const page = await this.call<T[]>("GET", `/v1/${name}`, { ...named, ...(entry ? cursor(entry) : {}) });
         entry = page.at(-1);
         yield* page;
       } while (entry);
