@@ -17,13 +17,12 @@ impl Marks {
         Self { file, cells: Mutex::default() }
     }
 
-    pub fn for_call(&self, path: &str) -> Arc<LatestMark> {
-        let named = path.split(['?', '&']).find_map(|it| it.strip_prefix("cell=")?.parse().ok());
+    pub fn of_cell(&self, cell: u32) -> Arc<LatestMark> {
         let open = |&cell: &u32| {
             let extension = if cell == 0 { String::new() } else { format!("cell-{cell}") };
             LatestMark::open(self.file.as_ref().map(|it| it.with_added_extension(extension))).into()
         };
         let mut cells = self.cells.lock().expect("no holder panics");
-        cells.entry(named.unwrap_or(0)).or_insert_with_key(open).clone()
+        cells.entry(cell).or_insert_with_key(open).clone()
     }
 }
