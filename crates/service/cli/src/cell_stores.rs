@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
+use futures::future::try_join_all;
 use shardproof_coordinator::backup;
 use shardproof_coordinator::cells::{Site, StoreSite, seen_marks_file};
 use shardproof_protocol::{Id, api::MAX_CELLS};
@@ -57,6 +58,16 @@ impl CellStores {
             cells.push(self.open(number, &seen_marks_file(&self.site.seen_marks, id))?);
         }
         Ok(cells)
+    }
+
+    /// The same for a restore, where a cell with stores of its own may have outlasted those before it.
+    /// Those get the zero id.
+    pub async fn survivors(&self, mut listed: Vec<Id>) -> Result<Vec<Cell>> {
+        let unlisted = listed.len() as u32 + 1..MAX_CELLS;
+        let mut found = try_join_all(unlisted.map(|number| self.find(number))).await?;
+        while found.pop_if(|id| id.is_none()).is_some() {}
+        listed.extend(found.into_iter().map(Option::unwrap_or_default));
+        self.others(&listed).await
     }
 
     /// This cell alone, without asking cell 0.
