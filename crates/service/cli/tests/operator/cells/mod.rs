@@ -2,6 +2,8 @@
 
 mod backup;
 mod feeds;
+mod losses;
+mod partition;
 
 use std::collections::BTreeSet;
 use std::path::Path;
@@ -21,7 +23,7 @@ use crate::rig::{get, until};
 const GATES: u64 = 1 << 9;
 const TENANTS: [&str; 4] = ["north", "south", "east", "west"];
 
-/// One coordinator, with a tenant in each cell.
+/// A service with a tenant in each cell.
 struct Service {
     cluster: Cluster,
     operator: Client,
@@ -31,11 +33,23 @@ struct Service {
 
 impl Service {
     async fn start(cells: u32, workers: usize) -> Self {
-        let (binary, folder) = (Path::new(env!("CARGO_BIN_EXE_shardproof")), Folder::new());
+        Self::start_with(cells, workers, |_| ()).await
+    }
+
+    async fn start_with(
+        cells: u32,
+        workers: usize,
+        adjust: impl FnOnce(&mut ClusterConfig),
+    ) -> Self {
+        let (binary, mut folder) = (Path::new(env!("CARGO_BIN_EXE_shardproof")), Folder::new());
         let dir = folder.path("");
         let setup = OneMachine::new(binary, &dir).setup(GATES).unwrap();
         let mut plan = ClusterConfig::new(binary, &dir, setup, TENANTS.map(String::from).into());
         (plan.cells, plan.worker_flags) = (cells, ["--threads", "1"].map(String::from).into());
+        adjust(&mut plan);
+        if plan.coordinators > 1 {
+            folder.0.await_room_for_stores().await;
+        }
         let cluster = Cluster::start(plan).await.unwrap();
         cluster.fleet.add(vec![Role::Worker; workers]).unwrap();
         let mut service =

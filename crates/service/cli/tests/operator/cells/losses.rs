@@ -1,0 +1,94 @@
+//! Restores after which cell 0 does not know which cells there are, or lists one that is lost.
+
+use std::fs;
+
+use super::Service;
+use crate::rig::until;
+
+const STORES: &str = "--dir coordinator-0";
+
+/// Three cells, with a backup from when there was one.
+async fn grown_since_its_backup() -> Service {
+    let mut service = Service::start(1, 3).await;
+    service.folder.run(0, &format!("backup {STORES} --out backup"));
+    service.operator.add_cells(3).await.unwrap();
+    service.add_tenant().await;
+    service.add_tenant().await;
+    service
+}
+
+/// As when cell 1 shares cell 0's stores, and cell 2 has its own.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_intact_cell_outlasts_the_loss_of_all_before_it() {
+    let service = grown_since_its_backup().await;
+    let (coordinator, folder) = (&service.cluster.coordinators[0], &service.folder);
+    let proof = service.prove(2).await;
+
+    coordinator.process.kill();
+    let intact = coordinator.disk.join("cells/2");
+    fs::rename(&intact, folder.path("aside")).unwrap();
+    fs::remove_dir_all(&coordinator.disk).unwrap();
+    fs::create_dir_all(coordinator.disk.join("cells")).unwrap();
+    fs::rename(folder.path("aside"), &intact).unwrap();
+    folder.run(0, &format!("restore {STORES} --from backup --replace --accept-loss"));
+
+    coordinator.process.restart().unwrap();
+    assert_eq!(service.operator.cells().await.unwrap().len(), 3);
+    assert_eq!(service.tenants[2].client.proof(0).await.unwrap().proof, proof);
+    service.prove(2).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cell_that_no_backup_has_can_be_given_up_and_used_again() {
+    let mut service = grown_since_its_backup().await;
+    service.prove(2).await;
+    let (coordinator, folder) = (&service.cluster.coordinators[0], &service.folder);
+
+    coordinator.process.kill();
+    fs::remove_dir_all(coordinator.disk.join("cells/2")).unwrap();
+    let restored = folder.run(0, &format!("restore {STORES} --from backup --accept-loss"));
+    assert!(restored["given_up"][0].as_str().unwrap().ends_with("in cell 2"), "{restored}");
+
+    coordinator.process.restart().unwrap();
+    service.tenants.pop();
+    service.add_tenant().await;
+    service.prove(2).await;
+    assert_eq!(service.folder.run(0, &format!("backup {STORES} --out later"))["cells"], 3);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restored_service_looks_for_other_cells_before_it_serves_a_feed_and_only_once() {
+    let service = Service::start_with(1, 1, |plan| {
+        let file = plan.dir.join("cells.toml");
+        fs::write(&file, "").unwrap();
+        plan.coordinator_command.push(format!("--cell-stores={}", file.display()));
+    })
+    .await;
+    let (coordinator, folder) = (&service.cluster.coordinators[0], &service.folder);
+    // This store takes connections, and never answers.
+    let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("['http://{}']", silent.local_addr().unwrap());
+    let table = format!("[1]\netcd = {url}\ns3 = {url}\ns3-access-key = 'a'\ns3-secret-key = 'b'");
+    let restart_with = |tables: &str| {
+        coordinator.process.kill();
+        fs::write(folder.path("cells.toml"), tables).unwrap();
+        coordinator.process.restart().unwrap();
+    };
+    coordinator.process.kill();
+    folder.run(0, &format!("restore {STORES}"));
+
+    restart_with(&table);
+    until("the leader's refusal", async || {
+        let call = reqwest::Client::new().get(format!("{}/v1/receipts", coordinator.api));
+        let Ok(answer) = call.bearer_auth(service.token()).send().await else { return false };
+        assert_ne!(answer.status(), 200, "one cell's feed has passed for the whole");
+        answer.text().await.is_ok_and(|it| it.contains("has yet to find the other cells"))
+    })
+    .await;
+
+    restart_with("");
+    service.prove(0).await;
+    restart_with(&table);
+    assert_eq!(service.operator.cells().await.unwrap().len(), 1);
+    service.prove(0).await;
+}
