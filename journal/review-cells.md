@@ -15,7 +15,9 @@ Each was reproduced on real processes, and each is fixed. The tests are in `crat
 | medium | **A convict was not banned elsewhere while cell 0's etcd was down.** A new leader posted nothing until it had read cell 0. | It posts at once, with its predecessor's word on cell 0's history. | `a_new_leaders_convict_is_banned_elsewhere_while_cell_0_is_out_of_reach` |
 | low | After a restore, and until the search had ended, a read that named no cell got cell 0's feed as if it were the whole. | The read waits for the search. | as for the third |
 
-The first test of the partition passed, and hid the bug. Its tenants were idle, so the leader that could not be reached made way, and one coordinator led both cells. A leader that its tenants still call stays.
+The first test of the partition passed, and hid the bug. Its tenants were idle, so the leader that could not be reached made way, and one coordinator led both cells. A leader that its tenants still call stays. The Python and TypeScript clients try each coordinator in turn, so they needed no change.
+
+The first fix of the third finding still failed its test. It noted the search in a notice, and a single coordinator kept notices only in memory. That one is now a file. Losing it only repeats the search.
 
 ## What held
 
@@ -36,6 +38,6 @@ The pages are mended where they failed:
 
 ## What is left
 
-- Calls that gather from all cells still pass through the leader of cell 0, and fail as `unavailable` in a partition: `evidence fetch`, and the list of workers and the overview with no cell. By their code, the Python and TypeScript clients' reads of other cells' feeds do too. With `?cell=N` at that cell's leader, each is answered.
+- Calls that gather from all cells still pass through the leader of cell 0, and fail as `unavailable` in a partition: `evidence fetch`, and the list of workers and the overview with no cell. With `?cell=N` at that cell's leader, each is answered.
 - With one cell, each coordinator now reads a notice from etcd five times a second, even when idle. Its cost was not measured.
 - Nothing here ran under load, or with a worker that is modified to join several cells.

@@ -10,15 +10,13 @@ use std::time::Duration;
 
 use shardproof_protocol::Id;
 use shardproof_protocol::api::ApiError;
-use shardproof_store::{Sealed, SeenMarks, Term};
+use shardproof_store::{SURVEYED, Sealed, SeenMarks, Term};
 use tokio::time::{sleep, timeout};
 
 use super::{Cells, PATIENCE, patiently, unavailable};
 use crate::{Leader, opening};
 
 const RETRY_PAUSE: Duration = Duration::from_secs(2);
-/// The notice that names the latest history in which cell 0 has found all cells.
-const SURVEYED: &str = "surveyed";
 
 impl Cells {
     /// Adds the cells that this coordinator's options ask for.

@@ -64,6 +64,7 @@ impl Metadata for Embedded {
             reserve: self.reserve.clone(),
             over: watch::Sender::new(false),
             notices: self.notices.clone(),
+            dir: self.dir.clone(),
         });
         self.latest.send_replace(Arc::downgrade(&term));
         Ok(term)
@@ -75,6 +76,9 @@ impl Metadata for Embedded {
     }
 
     async fn notice(&self, name: &str) -> Result<Vec<u8>, Error> {
+        if name == super::SURVEYED {
+            return Ok(tokio::fs::read(self.dir.join(name)).await.unwrap_or_default());
+        }
         Ok(self.notices.borrow().get(name).cloned().unwrap_or_default())
     }
 
@@ -109,6 +113,7 @@ struct EmbeddedTerm {
     reserve: Reserve,
     over: watch::Sender<bool>,
     notices: Notices,
+    dir: PathBuf,
 }
 
 impl EmbeddedTerm {
@@ -153,6 +158,9 @@ impl Term for EmbeddedTerm {
 
     async fn post(&self, name: &str, notice: Vec<u8>) -> Result<(), Error> {
         self.commit(Vec::new()).await?;
+        if name == super::SURVEYED {
+            return Ok(tokio::fs::write(self.dir.join(name), notice).await?);
+        }
         self.notices.send_modify(|all| drop(all.insert(name.into(), notice)));
         Ok(())
     }

@@ -19,6 +19,9 @@ pub use shardproof_writes::{STORE_COMMIT_BYTES, STORE_WRITES, Write};
 
 /// The one notice that a standby writes.
 pub const BID: &str = "bid";
+/// The notice that names the latest history in which cell 0 has found all cells. No later leader
+/// posts it again, so even an embedded store keeps it on its disk.
+pub const SURVEYED: &str = "surveyed";
 
 /// A metadata store. It is read and written only by whoever leads.
 #[async_trait]
