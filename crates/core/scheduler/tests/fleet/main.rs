@@ -1,6 +1,7 @@
 //! The scheduler alone, with scripted runs and workers, a millisecond at a time.
 
 mod backstop;
+mod hostile;
 mod load;
 mod placement;
 mod queue;
