@@ -2,7 +2,7 @@
 
 use alloc::{sync::Arc, vec::Vec};
 
-use shardproof_prover::{Combiner, CutKey, Inputs, Plan, Query};
+use shardproof_prover::{Array, Combiner, CutKey, Inputs, Plan, Query};
 use shardproof_verifier::Fr;
 
 use crate::{JobName, Request};
@@ -23,15 +23,20 @@ pub struct Assignment {
 }
 
 impl Assignment {
+    /// Its chunks, and the witnesses of each.
+    pub fn array(&self) -> Array {
+        self.key.array(self.plan.outline().stacking)
+    }
+
     /// How many chunks hold gates.
     pub fn chunks(&self) -> u32 {
-        self.key.chunks.len() as u32
+        self.array().chunks()
     }
 
     /// # Panics
     /// If the chunk's inputs have not arrived.
     pub fn request(&self, chunk: u32, query: &Query) -> Request {
-        let (job, scheme, place) = (self.job.clone(), self.key.scheme(), self.key.place(chunk));
+        let (job, scheme, place) = (self.job.clone(), self.key.scheme(), self.array().place(chunk));
         let inputs = self.inputs[chunk as usize].clone().expect("the chunk's inputs have arrived");
         Request { job, scheme, place, inputs, query: query.clone() }
     }

@@ -10,7 +10,7 @@ use shardproof_circuit::Digest;
 use shardproof_prover::{Answer, Combiner};
 
 use super::{
-    Answered, Assignment, Computation, HELPER, Output, Pin, Run,
+    Answered, Assignment, Computation, Output, Pin, Run,
     computation::{Kind, Passed},
 };
 use crate::{Address, Reply, Request, Testimony};
@@ -276,7 +276,7 @@ impl Run {
             *signer = answered.signer().or(*signer);
         }
         let is_last = combiner.barrier() + 1 == self.assignment.plan.barriers().len();
-        let summed = is_last.then(|| [HELPER, HELPER + 1].map(|at| self.passed[at].clone()).into());
+        let summed = is_last.then(|| Passed::with_sums(&self.assignment, &self.passed));
         self.compute(Kind::Combine(Passed { combiner, entry: Arc::new(entry) }, summed));
     }
 
@@ -320,7 +320,7 @@ impl Run {
     }
 
     fn is_share(&self, asked: &Combiner, chunk: u32, reply: &Reply) -> bool {
-        let place = self.assignment.key.place(chunk);
+        let place = asked.array().place(chunk);
         Answer::is_share(place, asked.layout(), asked.query(), reply.answer())
     }
 

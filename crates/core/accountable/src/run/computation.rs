@@ -9,7 +9,7 @@ use bytes::Bytes;
 use rayon::prelude::*;
 use shardproof_circuit::Digest;
 use shardproof_prover::{
-    Answer, Combiner, CutKey, Diagnosis, Footprint, InputKind, Progress, Refusal, Test, diagnose,
+    Answer, Combiner, Diagnosis, Footprint, InputKind, Progress, Refusal, Test, diagnose,
     sums_fit,
 };
 use shardproof_verifier::{VerifiedProof, verify};
@@ -26,15 +26,20 @@ pub(crate) struct Passed {
 }
 
 impl Passed {
-    pub fn decode(&self, key: &CutKey, chunk: usize, bytes: &[u8]) -> Answer {
-        let (layout, query) = (self.combiner.layout(), self.combiner.query());
-        Answer::from_bytes(key.place(chunk as u32), layout, query, bytes)
+    /// The barrier of the helpers, and the one after it.
+    pub fn with_sums(assignment: &Assignment, attempt: &[Self]) -> Box<[Self; 2]> {
+        [0, 1].map(|later| attempt[assignment.plan.helper_barrier() + later].clone()).into()
+    }
+
+    pub fn decode(&self, chunk: usize, bytes: &[u8]) -> Answer {
+        let (array, query) = (self.combiner.array(), self.combiner.query());
+        Answer::from_bytes(array.place(chunk as u32), array.layout(), query, bytes)
             .expect("a barrier takes only answers of the right shape")
     }
 
-    pub fn answers(&self, key: &CutKey) -> Vec<Answer> {
+    pub fn answers(&self) -> Vec<Answer> {
         let chunks = self.entry.par_iter().enumerate().with_min_len(32);
-        chunks.map(|(chunk, answered)| self.decode(key, chunk, answered.answer())).collect()
+        chunks.map(|(chunk, answered)| self.decode(chunk, answered.answer())).collect()
     }
 }
 
@@ -246,7 +251,7 @@ impl Computation {
                 self.sums_fit(summed) && matches!(self.combine(last), Stand::Proved(_)),
             ),
             Kind::Diagnose(passed) => {
-                let history = passed.iter().map(|p| (p.combiner.query().clone(), p.answers(key)));
+                let history = passed.iter().map(|p| (p.combiner.query().clone(), p.answers()));
                 Learnt::Diagnosed(diagnose(key, passed[0].combiner.array(), history.collect()))
             }
             Kind::Test(chunk, test) => {
@@ -280,7 +285,7 @@ impl Computation {
 
     fn combine(&self, passed: &Passed) -> Stand {
         let Assignment { key, public, .. } = &*self.assignment;
-        match passed.combiner.absorb(&passed.answers(key)) {
+        match passed.combiner.absorb(&passed.answers()) {
             Progress::Next(combiner) => Stand::Asking(Arc::new(combiner)),
             Progress::Done(proof) => match verify(&key.verifying, public, &proof) {
                 Ok(proof) => Stand::Proved(Box::new(proof)),
@@ -291,7 +296,7 @@ impl Computation {
 
     fn sums_fit(&self, [helper, next]: &[Passed; 2]) -> bool {
         let (key, asked) = (&self.assignment.key, &next.combiner);
-        let answers = helper.answers(key).into_par_iter().zip(next.answers(key)).with_min_len(32);
+        let answers = helper.answers().into_par_iter().zip(next.answers()).with_min_len(32);
         answers.all(|(sums, next)| sums_fit(key, asked.array(), &sums, (asked.query(), &next)))
     }
 

@@ -118,14 +118,14 @@ impl Inquiry {
         let is_false = |it: &Reply| truths.get(&it.request()).is_some_and(|t| t != it.answer());
         let is_doubtful = match findings.map(|findings| &findings.chunks[chunk as usize]) {
             Some(Finding::Wrong { .. }) => false,
-            Some(Finding::Consistent | Finding::Cleared) => replies.any(is_false),
+            Some(Finding::Consistent | Finding::Unbound | Finding::Cleared) => replies.any(is_false),
             Some(Finding::Suspect { .. }) | None => true,
         };
         let step = |passed: &Passed| {
             let request = assignment.request(chunk, passed.combiner.query());
             let (answered, truth) = (&passed.entry[chunk as usize], truths.get(&request.digest()));
             let answer = truth.unwrap_or(answered.answer());
-            let answer = passed.decode(&assignment.key, chunk as usize, answer);
+            let answer = passed.decode(chunk as usize, answer);
             let reply = answered.reply.clone().filter(|it| truth != Some(it.answer()));
             Step { request, answer, is_known: truth.is_some(), reply }
         };

@@ -40,9 +40,6 @@ use self::{
 };
 use crate::Address;
 
-/// The barrier that commits to the helper columns.
-const HELPER: usize = 1;
-
 /// The state of one run. It alone holds the run's replies.
 pub struct Run {
     assignment: Arc<Assignment>,
@@ -284,7 +281,7 @@ impl Run {
             2 => Depth::FirstThorough,
             _ => Depth::Thorough,
         };
-        self.blame = Some(Blame::new(depth, self.assignment.chunks()));
+        self.blame = Some(Blame::new(depth, self.assignment.array()));
         self.compute(Kind::Diagnose(self.passed.clone()));
     }
 

@@ -3,7 +3,7 @@
 use shardproof_accountable::Assignment;
 use shardproof_circuit::Digest;
 use shardproof_protocol::{Id, Source};
-use shardproof_prover::{BarrierPlan, CutKey, InputKind, Inputs, Plan};
+use shardproof_prover::{Array, BarrierPlan, CutKey, Input, InputKind, Inputs, Plan};
 use shardproof_scheduler::{Key, Keys, Step, Workload};
 use shardproof_verifier::Fr;
 
@@ -18,16 +18,26 @@ use crate::{
 pub struct Places {
     /// The run.
     pub spec: RunSpec,
+    array: Array,
     /// By [`keys::slice_number`]. Some are absent only while the upload is still running.
     pub slices: Vec<Option<SliceRef>>,
 }
 
-/// The keys of a cut, as the scheduler knows them.
+/// The keys of a batch's chunks, as the scheduler knows them. Batches with as many lanes have the
+/// same keys chunk by chunk, for as long as both have chunks.
+fn array_keys(cut: Digest, key: &CutKey, array: Array) -> Keys {
+    let named = |(input, bytes): (Input, u64)| Key { digest: input.digest, bytes };
+    let of_chunk = |chunk| key.keys_at(array.place(chunk)).map(named).collect();
+    let cut = match array.stacking().log_lanes {
+        0 => cut,
+        log_lanes => Digest::of(&[&cut.0[..], &[log_lanes]].concat()),
+    };
+    Keys { cut, chunks: (0..array.chunks()).map(of_chunk).collect() }
+}
+
+/// The keys of a batch that fills the slots of this cut.
 pub fn chunk_keys(cut: Digest, key: &CutKey) -> Keys {
-    let of_chunk = key.chunks.iter().map(|chunk| {
-        chunk.keys().map(|(input, bytes)| Key { digest: input.digest, bytes }).collect()
-    });
-    Keys { cut, chunks: of_chunk.collect() }
+    array_keys(cut, key, key.array(key.stacking(1 << key.verifying.log_slots)))
 }
 
 /// Where a slice of this upload is read.
@@ -39,23 +49,35 @@ pub fn slice_source(
 }
 
 impl Places {
+    /// The plan is the one on record, which says how the witnesses are stacked.
+    pub fn new(spec: RunSpec, plan: &Plan, slices: Vec<Option<SliceRef>>) -> Self {
+        Self { array: spec.key.array(plan.outline().stacking), spec, slices }
+    }
+
+    /// The chunk that reads the slice with this number.
+    pub fn reader_of(&self, slice: u32) -> u32 {
+        let (range, witness) = keys::slice_origin(slice, self.spec.witnesses);
+        let group = usize::from(witness) / self.array.stacking().group_size();
+        group as u32 * self.array.ranges() + range
+    }
+
     /// The run as the accountable core takes it.
     pub fn assignment(&self, public: Vec<Fr>, plan: Plan) -> Assignment {
         let RunSpec { job, key, .. } = self.spec.clone();
-        let inputs = (0..key.chunks.len() as u32).map(|chunk| self.inputs(chunk)).collect();
+        let inputs = (0..self.array.chunks()).map(|chunk| self.inputs(chunk)).collect();
         Assignment { job, key, public, plan, inputs }
     }
 
     pub(crate) fn workload(&self, plan: &Plan) -> Workload {
-        let RunSpec { job, cut, key, witnesses, .. } = &self.spec;
+        let RunSpec { job, cut, key, .. } = &self.spec;
         let step = |&BarrierPlan { cost, has_msm, .. }| Step {
             estimate: cost.as_micros() as Time,
             is_heavy: has_msm,
         };
         Workload {
             job: job.clone(),
-            keys: chunk_keys(*cut, key),
-            chunk_rows: u64::from(*witnesses) << key.log_chunk,
+            keys: array_keys(*cut, key, self.array),
+            chunk_rows: (self.array.stacking().group_size() as u64) << key.log_chunk,
             steps: plan.barriers().iter().map(step).collect(),
         }
     }
@@ -63,7 +85,7 @@ impl Places {
     /// `None` until all the chunk's slices are stored.
     pub fn inputs(&self, chunk: u32) -> Option<Inputs> {
         let slices = self.of_chunk(chunk)?;
-        Some(self.spec.key.inputs(chunk, slices.into_iter().map(|slice| slice.digest)))
+        Some(self.spec.key.inputs_at(self.array.place(chunk), slices.into_iter().map(|slice| slice.digest)))
     }
 
     /// Zero until all the chunk's slices are stored.
@@ -77,7 +99,7 @@ impl Places {
             self.of_chunk(chunk).expect("a chunk is asked only once its slices are stored");
         let slices = slices.into_iter().map(|slice| slice_source(self.spec.upload, slice));
         let keys =
-            self.spec.key.chunks[chunk as usize].keys().map(|key| (key.0.kind, key_source(key)));
+            self.spec.key.keys_at(self.array.place(chunk)).map(|key| (key.0.kind, key_source(key)));
         keys.chain(slices).filter(|(kind, _)| kinds.contains(kind)).collect()
     }
 
@@ -91,8 +113,8 @@ impl Places {
 
     /// `None` until all of them are stored.
     pub fn of_chunk(&self, chunk: u32) -> Option<Vec<SliceRef>> {
-        let witnesses = self.spec.witnesses;
-        let numbers = (0..witnesses).map(|witness| keys::slice_number(chunk, witness, witnesses));
-        numbers.map(|number| self.slices[number as usize]).collect()
+        let range = self.array.place(chunk).range();
+        let number = |witness| keys::slice_number(range, witness as u16, self.spec.witnesses);
+        self.array.witnesses(chunk).map(|witness| self.slices[number(witness) as usize]).collect()
     }
 }

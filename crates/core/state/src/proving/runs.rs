@@ -15,7 +15,7 @@ use super::{
     tasks::{Compute, Load, Task, Work},
 };
 use crate::{
-    keys::{SliceRef, slice_origin},
+    keys::SliceRef,
     panics::Handling,
     proofs::Proved,
     records::{Cause, Effort, EntryRecord, Journal, RunRecord, Stored, key, put},
@@ -75,7 +75,7 @@ impl Proving {
         }
         let plan = Plan::new(&spec.key, spec.witnesses.into(), self.rules.grouping);
         let slices = vec![None; spec.key.chunks.len() * usize::from(spec.witnesses)];
-        let places = Places { spec, slices };
+        let places = Places::new(spec, &plan, slices);
         let assignment = places.assignment(public, plan);
         self.insert(Run::new(assignment, Default::default(), self.rules.max_attempts), places);
     }
@@ -84,7 +84,7 @@ impl Proving {
     pub fn add_slice(&mut self, id: Id, number: u32, slice: SliceRef) {
         let Some(Live { run, places, slice_bytes, .. }) = self.runs.get_mut(&id) else { return };
         places.slices[number as usize] = Some(slice);
-        let (chunk, _) = slice_origin(number, places.spec.witnesses);
+        let chunk = places.reader_of(number);
         if let Some(inputs) = places.inputs(chunk) {
             slice_bytes[chunk as usize] = places.slice_bytes(chunk);
             run.add_inputs(chunk, inputs);
@@ -342,7 +342,8 @@ impl Proving {
                     self.runs.entry(id).and_modify(|live| live.last = Some(last));
                 }
                 Output::Failed(failure) => {
-                    self.emit(Event::Failed(id, cause(failure).with(failure.to_string())))
+                    let failure = cause(failure).with(reason(failure, run));
+                    self.emit(Event::Failed(id, failure))
                 }
             }
         }
@@ -436,6 +437,18 @@ impl Proving {
             blame: live.map_or(0, |live| live.longest_blame),
         };
         self.emit(Event::Progress(id, effort));
+    }
+}
+
+/// A chunk numbers a witness within its group.
+fn reason(failure: Failure, run: &Run) -> String {
+    let array = run.assignment().array();
+    match failure {
+        Failure::Refused(chunk, Refusal::Unsatisfied { witness, row }) if array.is_stacked() => {
+            let witness = array.witnesses(chunk).nth(witness.into()).unwrap_or_default();
+            format!("witness {witness} does not satisfy gate {row}; submit another witness")
+        }
+        _ => failure.to_string(),
     }
 }
 

@@ -45,7 +45,7 @@ pub(super) async fn draft(task: &Account, shop: &Workshop) -> Result<Done, Setba
         batch: record.batch,
         run: task.run,
         proved: record.is_proved(),
-        chunk_rows: (record.outline.stacking.witnesses as u64) << record.outline.log_chunk,
+        chunk_rows: (record.outline.stacking.group_size() as u64) << record.outline.log_chunk,
         steps: record.plan().barriers().iter().map(|barrier| barrier.name.into()).collect(),
         costs: record.plan().usual_costs(),
         workers: lines.into_iter().map(|(worker, lines)| WorkerReceipt { worker, lines }).collect(),

@@ -129,7 +129,7 @@ async fn sample(
     let (mut rng, costs) =
         (ChaCha12Rng::from_seed(task.seed), task.journal.record.plan().usual_costs());
     let most =
-        assignment.key.chunks.len().div_ceil(CHUNKS_PER_SAMPLE_IF_PROVED).min(task.allowance);
+        (assignment.chunks() as usize).div_ceil(CHUNKS_PER_SAMPLE_IF_PROVED).min(task.allowance);
     let (mut audited, mut lost_chunks) = (Audited::default(), BTreeMap::new());
     for own in by_worker(lines, &mut rng) {
         let (worker, is_spare) = (own[0].worker, own[0].is_consistent);

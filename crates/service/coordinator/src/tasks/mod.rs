@@ -73,8 +73,9 @@ async fn load(task: &Load, shop: &Workshop) -> Result<(Run, Places), Setback> {
         )));
     }
     let public = parse_public(&public).map_err(Setback::lost)?;
-    let places = Places { spec: task.spec.clone(), slices: slices.into_iter().map(Some).collect() };
-    let assignment = places.assignment(public, task.journal.record.plan());
+    let plan = task.journal.record.plan();
+    let places = Places::new(task.spec.clone(), &plan, slices.into_iter().map(Some).collect());
+    let assignment = places.assignment(public, plan);
     Ok((Run::new(assignment, task.journal.load(&shop.blobs).await?, task.max_attempts), places))
 }
 
