@@ -2,7 +2,7 @@
 
 import { setTimeout as sleep } from "node:timers/promises";
 import { type Input, readInputs } from "./inputs.js";
-import { Files, JsonText, PASSING, PAUSE_MS, type Query, Refused, Source, Transport, Unreachable } from "./transport.js";
+import { Files, JsonText, PASSING, PAUSE_MS, type Query, Refused, Source, Transport, Unreachable, fewAtOnce } from "./transport.js";
 import type { CellStatus, CircuitInfo, JobStatus, NumberedReceipt, OpenUpload, ProofPage, PublishedProof, Registration, VerdictSummary } from "./types.js";
 import { Upload, publicInputs } from "./upload.js";
 
@@ -53,14 +53,17 @@ export class Client {
     return this.#transport.repeat(() => this.#transport.once(method, path, query, body));
   }
 
-  /** Registers a .r1cs file or a generated circuit, and waits for its keys. `submitInputs` needs a `calculator`, the .wasm file of `circom --wasm`. */
+  /**
+   * Registers a .r1cs file or a generated circuit, and waits for its keys. `submitInputs` needs a `calculator`, the .wasm file of `circom --wasm`.
+   * `witnesses` is the most that a batch will have, up to 4,096. They are then stacked, which saves CPU and gas.
+   */
   async register(
     file: string,
-    { chunkSize, scheme, calculator }: { chunkSize?: number; scheme?: string; calculator?: string } = {},
+    { chunkSize, scheme, calculator, witnesses }: { chunkSize?: number; scheme?: string; calculator?: string; witnesses?: number } = {},
   ): Promise<CircuitInfo> {
     const body = new Files([await Source.open(file)]);
     const wasm = calculator && new Files([await Source.open(calculator)]);
-    const send = () => this.call<Registration>("POST", "/v1/circuits", { chunk_size: chunkSize, scheme }, body);
+    const send = () => this.call<Registration>("POST", "/v1/circuits", { chunk_size: chunkSize, scheme, witnesses }, body);
     const isAsAsked = (info: CircuitInfo) => (!scheme || scheme === info.scheme) && (!chunkSize || chunkSize === 2 ** info.log_chunk);
     let [circuit, sends] = [await send(), 1];
     while (circuit.state !== "ready") {
@@ -101,11 +104,11 @@ export class Client {
 
   /** Submits one or more .wtns files for one proof. Once this resolves, the job survives any crash. */
   async submit(circuit: string, batch: number, witnesses: string[], { deadlineS }: { deadlineS?: number } = {}): Promise<JobStatus> {
-    const sources = await Promise.all(witnesses.map(Source.open));
+    const sources = await Source.openAll(witnesses);
     let info = await this.call<Registration>("GET", `/v1/circuits/${circuit}`);
     while (info.state !== "ready") info = await this.call<Registration>("GET", `/v1/circuits/${circuit}`, this.#poll);
     const { public_inputs } = info;
-    const inputs = await Promise.all(sources.map((source) => publicInputs(source, public_inputs)));
+    const inputs = await fewAtOnce(sources, (source) => publicInputs(source, public_inputs));
     const statement = { batch, circuit, public: inputs.flat(), witnesses: witnesses.length, deadline_s: deadlineS };
     const upload = new Upload(this.#transport, statement, sources);
     for (;;) {

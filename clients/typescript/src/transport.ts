@@ -63,9 +63,18 @@ export class Source {
   }
 
   static async open(path: string): Promise<Source> {
-    const source = new Source(path);
-    for await (const block of source.#blocks(0)) source.#digests.push(digest(block));
-    return source;
+    return new Source(path).#hashed();
+  }
+
+  /** Hashing takes a while, so the times of all are noted first. */
+  static async openAll(paths: string[]): Promise<Source[]> {
+    const sources = paths.map((path) => new Source(path));
+    return fewAtOnce(sources, (source) => source.#hashed());
+  }
+
+  async #hashed(): Promise<Source> {
+    for await (const block of this.#blocks(0)) this.#digests.push(digest(block));
+    return this;
   }
 
   async *read(start: number): AsyncGenerator<Buffer> {
@@ -102,6 +111,16 @@ export class Source {
       await file.close();
     }
   }
+}
+
+/** A batch may have thousands of files, and each takes a descriptor and a block while it is read. */
+export async function fewAtOnce<T>(sources: Source[], read: (source: Source) => Promise<T>): Promise<T[]> {
+  const [results, next]: [T[], IterableIterator<[number, Source]>] = [[], sources.entries()];
+  const reader = async () => {
+    for (const [at, source] of next) results[at] = await read(source);
+  };
+  await Promise.all(Array.from({ length: 16 }, reader));
+  return results;
 }
 
 /** A body of files laid end to end, from some offset on. A witness can be a gigabyte, so it is streamed. */

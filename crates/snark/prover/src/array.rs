@@ -5,9 +5,8 @@ use shardproof_verifier::{Layout, Relation, Stacking, VerifyingKey};
 
 use crate::{Place, Stack, monomials};
 
-/// With 4, a witness takes 0.4 of the CPU that it does with 0. It stays 0 until the service's blame
-/// follows the rules for lanes: `journal/stacked-witnesses.md`.
-const MOST_LOG_LANES: u8 = 0;
+/// With 4, a witness takes 0.4 of the CPU that it does with 0.
+const MOST_LOG_LANES: u8 = 4;
 /// What a group costs apart from its lanes, in lanes.
 const GROUP_COST: usize = 2;
 

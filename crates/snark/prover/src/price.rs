@@ -94,9 +94,14 @@ impl Price {
         (1..=key.max_witnesses()).contains(&witnesses).then(price)
     }
 
-    /// A service takes every batch of up to so many witnesses.
+    /// A service takes every batch of up to so many witnesses. Each width is priced by the batch
+    /// that fills every slot.
     pub fn most_witnesses(key: &CutKey) -> usize {
-        Self::of_batches(key).take_while(|price| price.check().is_ok()).count()
+        let (cut, key_bytes, most) = (Cut::of(key), largest_keys(key), key.max_witnesses());
+        let slots = 1 << cut.log_slots;
+        let full = (1..=most.div_ceil(slots)).map(|width| most.min(width * slots));
+        let is_taken = |&count: &usize| cut.price(key.stacking(count), key_bytes).check().is_ok();
+        full.take_while(is_taken).last().unwrap_or(0)
     }
 
     /// Whether a service takes it.

@@ -122,12 +122,10 @@ impl Ledger {
     /// Whether the service can do the work that a batch of this statement takes.
     pub(super) fn check_price(&self, tenant: &str, statement: Statement) -> Result<(), ApiError> {
         let key = self.circuit(tenant, statement.circuit)?;
-        let prices = Price::of_batches(&key).take(statement.witnesses.into());
-        let Some((most, Err(excess))) =
-            prices.map(|it| it.check()).enumerate().find(|it| it.1.is_err())
-        else {
-            return Ok(());
-        };
+        let most = Price::most_witnesses(&key);
+        let wider = key.max_witnesses().min(most + (1 << key.verifying.log_slots));
+        let price = (usize::from(statement.witnesses) > most).then(|| Price::of_batch(&key, wider));
+        let Some(Err(excess)) = price.flatten().map(|it| it.check()) else { return Ok(()) };
         let again = "register the circuit with another chunk size, which keeps its verifying key";
         let message = match most {
             0 => format!("one witness would take {excess}: {again} (`register --recut`)"),

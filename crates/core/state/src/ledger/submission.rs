@@ -91,7 +91,8 @@ impl Statement {
 }
 
 fn check_shape(key: &CutKey, witnesses: u16, inputs: usize) -> Result<(), ApiError> {
-    let (most, each) = (key.max_witnesses(), key.verifying.public_inputs);
+    let each = key.verifying.public_inputs;
+    let most = key.max_witnesses().min(api::CircuitInfo::room_for_witnesses(each));
     let expected = each * usize::from(witnesses);
     bad_request(match witnesses {
         _ if !(1..=most).contains(&witnesses.into()) => {

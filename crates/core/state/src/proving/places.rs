@@ -103,14 +103,6 @@ impl Places {
         keys.chain(slices).filter(|(kind, _)| kinds.contains(kind)).collect()
     }
 
-    /// Reads from another upload, if that has the same slices.
-    pub fn move_to(&mut self, upload: Id, slices: Vec<SliceRef>) {
-        let own = self.slices.iter().flatten().map(|it| it.digest);
-        if own.eq(slices.iter().map(|it| it.digest)) {
-            (self.spec.upload, self.slices) = (upload, slices.into_iter().map(Some).collect());
-        }
-    }
-
     /// `None` until all of them are stored.
     pub fn of_chunk(&self, chunk: u32) -> Option<Vec<SliceRef>> {
         let range = self.array.place(chunk).range();

@@ -37,11 +37,14 @@ struct Cut {
     /// The commitment scheme, `pst` or `powers`. By default that of the service's first setup. It cannot be changed.
     #[param(value_type = Option<String>)]
     scheme: Option<Scheme>,
+    /// The most witnesses that a batch will have, up to 4,096. Under powers of tau they are stacked, as far
+    /// as the setup reaches. Each number above 1 gives another id, and may give another verifying key.
+    witnesses: Option<u16>,
 }
 
 impl From<Cut> for Wishes {
-    fn from(Cut { chunk_size, scheme }: Cut) -> Self {
-        Self { scheme, chunk_size }
+    fn from(Cut { chunk_size, scheme, witnesses }: Cut) -> Self {
+        Self { scheme, chunk_size, witnesses }
     }
 }
 
@@ -162,7 +165,7 @@ async fn get_best_chunk_size(
 ) -> Answer<Json<u64>> {
     let leader = api.node.leader()?;
     let key = leader.circuit(&tenant, circuit).await?;
-    Ok(Json(1 << choose_cut(&leader, &key.verifying.relation, key.gates, None).await?))
+    Ok(Json(1 << choose_cut(&leader, shardproof_prover::Cut::of(&key), 1, None).await?))
 }
 
 /// Fetch the list of chunks, for slicing witnesses in the client

@@ -9,7 +9,6 @@ use std::{future::pending, pin::pin, sync::Arc, time::Duration};
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, maybe_done};
-use shardproof_circuit::Relation;
 use shardproof_coordinator::Leader;
 use shardproof_kernels::{Brake, unless_stopped};
 use shardproof_protocol::api::{ApiError, ErrorCode};
@@ -190,25 +189,32 @@ fn stopped() -> ApiError {
     ApiError::new(ErrorCode::Unavailable, "the token that sent it was revoked")
 }
 
-/// The logarithm of the size that was wished, or else of what suits the fleet. Chunks that would be
-/// too dear are cut smaller.
+/// The logarithm of the size that was wished, or else of what suits the fleet for a batch that fills
+/// the slots. Chunks that would be too dear with so many `witnesses` are cut smaller.
+/// `cut` may have chunks of any size.
 pub async fn choose_cut(
     leader: &Leader,
-    relation: &Relation,
-    gates: u64,
+    cut: Cut<'_>,
+    witnesses: usize,
     wish: Option<u64>,
 ) -> Result<u8, ApiError> {
-    let sizes = Cut::sizes(relation, gates, 0).map_err(|excess| {
-        bad_request(format!("no chunk size fits this circuit: at best it takes {excess}"))
-    })?;
-    let (&least, &most) = (sizes.start(), sizes.end());
+    let Cut { relation, gates, log_slots, .. } = cut;
+    let unfit = |excess| bad_request(format!("no chunk size fits this circuit: at best it takes {excess}"));
+    let sizes = Cut::sizes(relation, gates, log_slots).map_err(unfit)?;
+    let check = |log_chunk| {
+        let widest = Cut { log_chunk, ..cut }.batch(witnesses.next_multiple_of(1 << log_slots));
+        Cut { log_chunk, ..cut }.check().and(widest.map_or(Ok(()), |price| price.check()))
+    };
+    let mut fitting = sizes.clone().filter(|&size| check(size).is_ok());
+    let least = fitting.next().unwrap_or(*sizes.end());
+    let most = fitting.next_back().unwrap_or(least);
+    check(least).map_err(unfit)?;
     let Some(size) = wish else {
-        let usual = narrowed(leader.chunk_size_for(gates).await?, relation.alone());
-        return Ok(usual.clamp(least, most));
+        let all_lanes = narrowed(leader.chunk_size_for(gates << log_slots).await?, relation.alone());
+        return Ok(all_lanes.saturating_sub(cut.log_lanes()).clamp(least, most));
     };
     let log_chunk = most.min(size.ilog2() as u8);
-    let checked = Cut { relation, gates, log_slots: 0, log_chunk }.check();
-    checked.and(Ok(log_chunk)).map_err(|excess| {
+    check(log_chunk).and(Ok(log_chunk)).map_err(|excess| {
         bad_request(format!("that makes {excess}: use a chunk size of 2^{least} or more"))
     })
 }

@@ -4,15 +4,18 @@
 //! file gets other keys: those get another id. The first id of a file is its hash. It has a
 //! *successor* once its setup is [replaced](super::setups), and a *recut* for each other chunk size.
 //! A recut has the same verifying key, and gives the same proofs.
+//!
+//! A file that is registered for several witnesses has another first id for each number of them.
 
 use std::sync::Arc;
 
-use shardproof_circuit::{Digest, R1csLayout};
+use shardproof_circuit::Digest;
 use shardproof_coordinator::{Leader, ledger::Ledger, records};
 use shardproof_protocol::api::ApiError;
 use shardproof_prover::{Cut, CutKey, MAX_LOG_CHUNK, Scheme};
+use shardproof_verifier::MAX_STACKED_WITNESSES;
 
-use super::setups::Setups;
+use super::{bad_request, setups::Setups};
 
 /// What a tenant asks of a circuit's keys.
 #[derive(Clone, Copy, Debug, Default, serde::Serialize, serde::Deserialize)]
@@ -21,6 +24,34 @@ pub struct Wishes {
     pub scheme: Option<Scheme>,
     /// In rows.
     pub chunk_size: Option<u64>,
+    /// The most that a batch will have.
+    pub witnesses: Option<u16>,
+}
+
+impl Wishes {
+    /// The id from which all the file's others follow.
+    pub fn root(self, file: Digest) -> Digest {
+        match self.witnesses() {
+            1 => file,
+            several => Digest::of(format!("{file} for {several} witnesses").as_bytes()),
+        }
+    }
+
+    pub fn witnesses(self) -> usize {
+        self.witnesses.map_or(1, usize::from)
+    }
+
+    /// Refuses what no circuit can have.
+    pub fn check(self) -> Result<(), ApiError> {
+        let is_odd = |size: u64| !size.is_power_of_two() || size > 1 << MAX_LOG_CHUNK;
+        Err(bad_request(if self.chunk_size.is_some_and(is_odd) {
+            format!("a chunk size is a power of two, up to 2^{MAX_LOG_CHUNK}")
+        } else if !(1..=MAX_STACKED_WITNESSES.into()).contains(&self.witnesses()) {
+            format!("a circuit is registered for 1 to {MAX_STACKED_WITNESSES} witnesses")
+        } else {
+            return Ok(());
+        }))
+    }
 }
 
 /// The id that a file with this hash has now for the tenant, and what its keys are to be like.
@@ -32,7 +63,7 @@ pub async fn current(
     wishes: Wishes,
 ) -> Result<(Digest, Wishes), ApiError> {
     let known = |id| leader.known_circuit(tenant, id);
-    let first = first_id(leader, setups, tenant, file, wishes.chunk_size).await?;
+    let first = first_id(leader, setups, tenant, wishes.root(file), wishes.chunk_size).await?;
     let (id, wishes) = under_present_setup(leader, setups, tenant, first, wishes).await?;
     let ((Some(cut), key), Some(mut size)) = (known(id).await?, wishes.chunk_size) else {
         return Ok((id, wishes));
@@ -59,16 +90,19 @@ pub async fn current(
     under_present_setup(leader, setups, tenant, recut(size), wishes).await
 }
 
-/// What decides the layout of a file that a tenant has registered before.
+/// What decides the layout and the slots of a file.
 pub enum Settled {
-    /// That of its keys, if it is one of an R1CS's.
-    Layout(Option<R1csLayout>),
+    /// The tenant has not registered it before.
+    Nothing,
+    /// Its keys.
+    Key(Arc<CutKey>),
     /// Only this is left of its cut key.
     Lost(records::Cut),
 }
 
 /// The layout of the keys that the tenant has for this file, under `id` or else under another of the
-/// file's ids. Its contract may be deployed, so every cut of the file must have that layout.
+/// file's ids. Its contract may be deployed, so every cut of the file must have that layout,
+/// and as many slots.
 pub async fn settled_layout(
     leader: &Leader,
     setups: &Setups,
@@ -93,10 +127,10 @@ pub async fn settled_layout(
         let (Some(cut), key) = leader.known_circuit(tenant, id).await? else { continue };
         let Some(key) = key else { return Ok(Settled::Lost(cut)) };
         if !is_retired(setups, &key).await? {
-            return Ok(Settled::Layout(R1csLayout::of(&key.verifying.relation)));
+            return Ok(Settled::Key(key));
         }
     }
-    Ok(Settled::Layout(None))
+    Ok(Settled::Nothing)
 }
 
 async fn is_retired(setups: &Setups, key: &Arc<CutKey>) -> Result<bool, ApiError> {

@@ -3,8 +3,9 @@
 use std::path::Path;
 
 use shardproof_circuit::{Circuit, Conversion, Digest, Error, R1csChoice, R1csLayout};
+use shardproof_coordinator::records::Cut;
 use shardproof_protocol::api::{ApiError, ErrorCode};
-use shardproof_prover::{Appetite, Setup, cut_keys};
+use shardproof_prover::{Appetite, ChunksMade, Setup, log_rows};
 
 use super::keygen::{Budget, Revoked};
 use super::registrar::{cores, refusal};
@@ -18,6 +19,8 @@ pub struct Reader<'a> {
     pub path: &'a Path,
     /// The layout should fit it.
     pub setup: &'a Setup,
+    /// The most that a batch will have.
+    pub witnesses: usize,
 }
 
 impl Reader<'_> {
@@ -32,36 +35,56 @@ impl Reader<'_> {
             .map_err(refusal)
     }
 
-    /// In the layout of a cut key that is lost, and had this digest. The layout that would be chosen
-    /// depends on the version and on the setup's size, so only making the key again can tell.
-    /// If no layout gives that key, it was from another setup, and the usual choice is as good as any.
-    pub async fn as_for_key(&self, lost: Digest, log_chunk: u8) -> Result<Circuit, ApiError> {
-        let usual = self.open(R1csChoice::default()).await?;
-        let Some(chosen) = R1csLayout::of(usual.relation()) else { return Ok(usual) };
-        if self.key_of(&usual, log_chunk).await? == Some(lost) {
-            return Ok(usual);
+    /// With the logarithm of the slots that a new key gets.
+    pub async fn anew(&self, choice: R1csChoice) -> Result<(Circuit, u8), ApiError> {
+        let circuit = self.open(choice).await?;
+        let log_slots = (self.setup.check_size(log_rows(&circuit), circuit.gates()))
+            .and_then(|()| self.setup.log_slots(circuit.relation(), log_rows(&circuit), self.witnesses));
+        Ok((circuit, log_slots.map_err(refusal)?))
+    }
+
+    /// With the layout and the slots of a cut key that is lost. Those that would be chosen depend on
+    /// the version and on the setup's size, so only making the key again can tell.
+    /// If none give that key, it was from another setup, and the usual choice is as good as any.
+    pub async fn as_for_key(&self, lost: Cut) -> Result<(Circuit, u8), ApiError> {
+        let usual = self.anew(R1csChoice::default()).await?;
+        let chosen = R1csLayout::of(usual.0.relation());
+        if (chosen.is_some() || usual.1 > 0)
+            && let Some(log_slots) = self.slots_of(lost, &usual).await?
+        {
+            return Ok((usual.0, log_slots));
         }
-        for layout in R1csLayout::ALL.into_iter().filter(|&layout| layout != chosen) {
-            let other = match self.open(R1csChoice::Given(layout)).await {
+        for layout in R1csLayout::ALL.into_iter().filter(|&it| chosen.is_some_and(|own| own != it)) {
+            let other = match self.anew(R1csChoice::Given(layout)).await {
                 Err(error) if error.code == ErrorCode::BadRequest => continue,
                 other => other?,
             };
             // A file that is not an R1CS has one layout, whichever is asked for.
-            if other.relation() != usual.relation()
-                && self.key_of(&other, log_chunk).await? == Some(lost)
+            if other.0.relation() != usual.0.relation()
+                && let Some(log_slots) = self.slots_of(lost, &other).await?
             {
-                return Ok(other);
+                return Ok((other.0, log_slots));
             }
         }
         Ok(usual)
     }
 
+    /// A smaller setup may have given it fewer than a new key would get.
+    async fn slots_of(&self, lost: Cut, (circuit, most): &(Circuit, u8)) -> Result<Option<u8>, ApiError> {
+        for log_slots in (0..=*most).rev() {
+            if self.key_of(circuit, log_slots, lost.log_chunk).await? == Some(lost.key) {
+                return Ok(Some(log_slots));
+            }
+        }
+        Ok(None)
+    }
+
     /// The digest of the circuit's cut key, unless it can have none with this setup.
-    async fn key_of(&self, circuit: &Circuit, log_chunk: u8) -> Result<Option<Digest>, ApiError> {
+    async fn key_of(&self, circuit: &Circuit, log_slots: u8, log_chunk: u8) -> Result<Option<Digest>, ApiError> {
         let Appetite { threads, bytes } =
             Appetite::of(circuit.relation(), circuit.gates(), circuit.variables(), cores());
         let (setup, circuit) = (self.setup.clone(), circuit.clone());
-        let make = move || cut_keys(&setup, &circuit, log_chunk, |_, _, _| Ok(()));
+        let make = move || ChunksMade::default().cut_keys(&setup, &circuit, log_slots, log_chunk, |_, _, _| Ok(()));
         match self.budget.run(bytes, threads, self.revoked, make).await? {
             Ok(key) => Ok(Some(Digest::of(&key.to_bytes()))),
             Err(Error::Malformed(_)) => Ok(None),

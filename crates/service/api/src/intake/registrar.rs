@@ -14,11 +14,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use shardproof_circuit::{Circuit, Digest, Error, KeptConstraints, R1csChoice, Relation};
+use shardproof_circuit::{Circuit, Digest, Error, KeptConstraints, R1csChoice, R1csLayout, Relation};
 use shardproof_coordinator::{Leader, Node, keys};
 use shardproof_protocol::api::{ApiError, CircuitInfo, ErrorCode, Registration};
 use shardproof_prover::{
-    Appetite, ChunksMade, Cut, CutKey, MAX_LOG_CHUNK, Scheme, Setup, check_cut, log_rows,
+    Appetite, ChunksMade, Cut, CutKey, Scheme, Setup, check_cut, log_rows,
 };
 use shardproof_slicing::blocking;
 use tokio::runtime::Handle;
@@ -237,14 +237,7 @@ impl Registrar {
         token: String,
         revoked: impl Future<Output = ()> + Send + 'static,
     ) -> Standing {
-        if wishes
-            .chunk_size
-            .is_some_and(|size| !size.is_power_of_two() || size > 1 << MAX_LOG_CHUNK)
-        {
-            return Err(bad_request(format!(
-                "a chunk size is a power of two, up to 2^{MAX_LOG_CHUNK}"
-            )));
-        }
+        wishes.check()?;
         let quota = leader.peek(|driver| driver.core.ledger(|l| l.limits().storage_quota_mib));
         let quota = u64::from(quota.await?) << 20;
         file.limit(self.max_bytes.min(quota), "a circuit")?;
@@ -331,20 +324,24 @@ impl Registrar {
         leader.add_circuit(tenant, id, key).await
     }
 
-    /// Reads the file, and converts it if it is an R1CS.
+    /// Reads the file, and converts it if it is an R1CS. With it comes the logarithm of its slots.
     async fn open(
         &self,
         leader: &Leader,
-        Order { tenant, file, id, revoked, .. }: &Order,
+        Order { tenant, file, id, wishes, revoked }: &Order,
         spool: &Arc<Spool>,
         setup: &Setup,
-    ) -> Result<Circuit, ApiError> {
-        let reader = Reader { budget: &self.budget, revoked, path: spool.path(), setup };
-        let circuit = match settled_layout(leader, &self.setups, tenant, *file, *id).await? {
-            Settled::Lost(lost) => reader.as_for_key(lost.key, lost.log_chunk).await?,
-            Settled::Layout(it) => {
-                reader.open(it.map(R1csChoice::Given).unwrap_or_default()).await?
+    ) -> Result<(Circuit, u8), ApiError> {
+        let witnesses = wishes.witnesses();
+        let reader = Reader { budget: &self.budget, revoked, path: spool.path(), setup, witnesses };
+        let settled = settled_layout(leader, &self.setups, tenant, wishes.root(*file), *id).await?;
+        let (circuit, log_slots) = match settled {
+            Settled::Nothing => reader.anew(R1csChoice::default()).await?,
+            Settled::Key(key) => {
+                let layout = R1csLayout::of(&key.verifying.relation).map(R1csChoice::Given);
+                (reader.open(layout.unwrap_or_default()).await?, key.verifying.log_slots)
             }
+            Settled::Lost(lost) => reader.as_for_key(lost).await?,
         };
         // From here on `circuit` checks each block that it reads, against digests in memory.
         spool.check().await?;
@@ -355,7 +352,14 @@ impl Registrar {
                  make their hash public instead"
             )));
         }
-        Ok(circuit)
+        let room = CircuitInfo::room_for_witnesses(public as usize);
+        if witnesses > room {
+            return Err(bad_request(format!(
+                "with {public} public inputs each, a batch has at most {room} witnesses, and not \
+                 {witnesses}: ask for fewer, or make a hash of the inputs public instead"
+            )));
+        }
+        Ok((circuit, log_slots))
     }
 
     /// The keys that another tenant has for this file, if they are those that would be made now.
@@ -365,7 +369,7 @@ impl Registrar {
         leader: &Leader,
         &Order { ref tenant, id, .. }: &Order,
         setup: &Setup,
-        Cut { relation, log_chunk, .. }: Cut<'_>,
+        Cut { relation, log_slots, log_chunk, .. }: Cut<'_>,
     ) -> Result<Option<Arc<CutKey>>, ApiError> {
         let keys = leader.peek(move |driver| driver.core.ledger(|l| l.keys_under(id))).await?;
         for key in keys.into_values() {
@@ -381,6 +385,7 @@ impl Registrar {
                 ));
             }
             if (key.scheme(), key.log_chunk, theirs) == (setup.scheme(), log_chunk, relation)
+                && key.verifying.log_slots == log_slots
                 && self.setups.vouch_for(&key).await.is_ok()
                 && self.loss(leader, tenant, id, &key).await?.is_none()
             {
@@ -403,20 +408,21 @@ impl Registrar {
         let successor = earlier.map(|cut| self.setups.successor(order.id, cut.scheme));
         let scheme = successor.map(|(_, scheme)| scheme).or(order.wishes.scheme);
         let setup = self.setups.choose(scheme)?.clone();
-        let circuit = self.open(leader, order, spool, &setup).await?;
+        let (circuit, log_slots) = self.open(leader, order, spool, &setup).await?;
         let (relation, gates) = (circuit.relation(), circuit.gates());
         setup.check_size(log_rows(&circuit), gates).map_err(refusal)?;
+        let (cut, wishes) = (Cut { relation, gates, log_slots, log_chunk: 0 }, order.wishes);
         let log_chunk = match earlier {
             Some(cut) => cut.log_chunk,
-            None => choose_cut(leader, relation, gates, order.wishes.chunk_size).await?,
+            None => choose_cut(leader, cut, wishes.witnesses(), wishes.chunk_size).await?,
         };
-        let size = Cut { relation, gates, log_slots: 0, log_chunk }.into();
+        let size = Cut { log_chunk, ..cut }.into();
         leader.may_add_circuit(&order.tenant, order.id, size).await?;
         let turn = self.making((order.id, setup.scheme() as u8, log_chunk)).lock_owned();
         *making = Some(keygen::unless(&order.revoked, turn).await?);
         if earlier.is_none()
             && let Some(key) = self
-                .shared_key(leader, order, &setup, Cut { relation, gates, log_slots: 0, log_chunk })
+                .shared_key(leader, order, &setup, Cut { log_chunk, ..cut })
                 .await?
         {
             return Ok((order.id, key));
@@ -441,7 +447,7 @@ impl Registrar {
                 };
                 stored.map_err(io::Error::other)
             };
-            let key = registrar.cut(&order, &setup, &circuit, log_chunk, &progress, put)?;
+            let key = registrar.cut(&order, &setup, &circuit, [log_slots, log_chunk], &progress, put)?;
             let id = match earlier.zip(successor) {
                 Some((cut, _)) if cut.key == Digest::of(&key.to_bytes()) => order.id,
                 Some((_, (successor, _))) => match &known {
@@ -461,17 +467,17 @@ impl Registrar {
         order: &Order,
         setup: &Setup,
         circuit: &Circuit,
-        log_chunk: u8,
+        [log_slots, log_chunk]: [u8; 2],
         (made, headway): &(ChunksMade, Headway),
         put: impl Fn(&str, &[u8]) -> io::Result<()> + Sync,
     ) -> Result<CutKey, Error> {
-        let (id, chunks) = (order.id, circuit.gates().div_ceil(1 << log_chunk) as u32);
+        let (id, chunks) = (order.id, (circuit.gates().div_ceil(1 << log_chunk) as u32) << log_slots);
         let report = |chunks_done| {
             self.set(order, Some(Ok(Registration::Generating { id, chunks_done, chunks })))
         };
         let done = AtomicU32::new(made.count());
         report(made.count());
-        made.cut_keys(setup, circuit, 0, log_chunk, |_, kind, bytes| {
+        made.cut_keys(setup, circuit, log_slots, log_chunk, |_, kind, bytes| {
             put(&keys::key(Digest::of(bytes)), bytes)?;
             if kind == shardproof_prover::InputKind::Basis {
                 report(done.fetch_add(1, Relaxed) + 1);

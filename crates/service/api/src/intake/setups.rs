@@ -5,16 +5,16 @@
 
 use std::collections::HashMap;
 use std::path::PathBuf;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 
 use anyhow::{Context, ensure};
 use futures::future::{BoxFuture, FutureExt, Shared};
-use rayon::prelude::*;
 use shardproof_circuit::Digest;
 use shardproof_protocol::api::{ApiError, ErrorCode};
 use shardproof_prover::commitment::CombiningKey;
 use shardproof_prover::{CutKey, Place, Scheme, Setup};
 use shardproof_slicing::blocking;
+use shardproof_verifier::VerifyingKey;
 use tokio::sync::OnceCell;
 
 use super::bad_request;
@@ -27,7 +27,7 @@ pub struct Setups {
     ceremony: Option<Shared<BoxFuture<'static, Option<&'static str>>>>,
 }
 
-/// With the logarithms of the rows of a circuit, and of a chunk.
+/// With the logarithms of the rows of all a circuit's slots, and of a chunk.
 type Shape = (Scheme, u8, u8);
 
 /// What keys take from a setup, for one size of circuit and of chunk.
@@ -77,7 +77,7 @@ impl Setups {
             claimed_ceremony(setup).is_some() && setup.is_source_of(&key.verifying)
         };
         let setup =
-            self.all.iter().find(is_source).filter(|it| it.log_rows() >= key.verifying.log_rows)?;
+            self.all.iter().find(is_source).filter(|it| it.log_rows() >= key.verifying.log_entries())?;
         self.has_points_of(setup, key).await.filter(|&has| has)?;
         self.ceremony.clone()?.await
     }
@@ -89,7 +89,7 @@ impl Setups {
 
     /// Refuses a key that is retired. The error is `unavailable` if the setup cannot be read to tell.
     pub async fn vouch_for(&self, key: &CutKey) -> Result<(), ApiError> {
-        let (id, log_rows) = (key.verifying.opening.fingerprint(), key.verifying.log_rows);
+        let (id, log_rows) = (key.verifying.opening.fingerprint(), key.verifying.log_entries());
         let replaced = format!(
             "the circuit's keys are from setup {id}, which the service has replaced: register the \
              circuit again, and use its new id and verifying key"
@@ -118,27 +118,41 @@ impl Setups {
     /// Earlier versions made keys from unchecked files, whose points in G1 may have been planted.
     /// `None` if all agree that could be read, and some could not.
     async fn has_points_of(&self, setup: &Setup, key: &CutKey) -> Option<bool> {
-        let (log_rows, log_chunk) = (key.verifying.log_rows, key.log_chunk);
-        let shape = (setup.scheme(), log_rows, log_chunk);
+        let VerifyingKey { log_rows, log_slots, .. } = key.verifying;
+        let (log_entries, log_chunk) = (key.verifying.log_entries(), key.log_chunk);
+        let shape = (setup.scheme(), log_entries, log_chunk);
         let own = self.points.lock().expect("no holder panics").entry(shape).or_default().clone();
-        let (setup, source) = (setup.clone(), setup.clone());
+        let (setup, source, whole) = (setup.clone(), setup.clone(), setup.clone());
+        let number = move |slot: u32, range: u32| slot << (log_rows - log_chunk) | range;
         let basis = move |chunk| {
-            let bytes = setup.basis_bytes(Place { log_rows, log_chunk, chunk, stack: None });
-            bytes.ok().map(|bytes| Digest::of(&bytes))
+            let place = Place { log_rows: log_entries, log_chunk, chunk, stack: None };
+            setup.basis_bytes(place).ok().map(|bytes| Digest::of(&bytes))
         };
-        let combining = || blocking(move || source.combining_key(log_rows, log_chunk));
+        let combining = || blocking(move || source.combining_key(log_entries, log_chunk));
         let combining = own.combining.get_or_try_init(combining).await;
         let mut agrees = match combining {
             Ok(own) if *own != key.combining => return Some(false),
             read => read.ok().map(|_| true),
         };
-        let (chunks, read) = (0..1 << (log_rows - log_chunk), basis.clone());
-        let own =
-            own.bases.get_or_init(|| blocking(|| chunks.into_par_iter().map(read).collect())).await;
-        for ((number, chunk), &own) in (0..).zip(&key.chunks).zip(own) {
+        let all_bases = move || {
+            let all = vec![OnceLock::new(); 1 << (log_entries - log_chunk)];
+            // Those that this does not reach are read one by one.
+            let _ = whole.each_basis(log_rows, log_slots, log_chunk, |_, _| true, |slot, range, bytes| {
+                all[number(slot, range) as usize].get_or_init(|| Digest::of(bytes));
+                Ok(())
+            });
+            all.into_iter().map(OnceLock::into_inner).collect()
+        };
+        let own = own.bases.get_or_init(|| blocking(all_bases)).await;
+        let mut named = Vec::new();
+        for (range, chunk) in (0..).zip(&key.chunks) {
+            named.extend((0..).map(|slot| number(slot, range)).zip(chunk.bases()));
+        }
+        for (number, named) in named {
+            let own = own[number as usize];
             let read = basis.clone();
             match if own.is_some() { own } else { blocking(move || read(number)).await } {
-                Some(own) if own != chunk.basis => return Some(false),
+                Some(own) if own != named => return Some(false),
                 Some(_) => {}
                 None => agrees = None,
             }
