@@ -111,6 +111,16 @@ fn batches_of_several_witnesses_get_one_machines_proofs_and_their_liars_are_name
     );
 }
 
+#[test]
+fn stacked_batches_get_one_machines_proofs_and_their_liars_are_named() {
+    let lies = Behaviour::STACKED_LIES.map(|it| it.to_string()).join(",");
+    let stacked = "--scheme powers --witnesses 40 --gates 40000 --chunk-size 2^9";
+    let cheater = format!("--scenario cheater --worker-flags=--lies={lies}");
+    let report = bench(6, &format!("--workers 4 {stacked} {cheater} --check-local"));
+    assert_eq!((&report["equal_to_local"], struck(&report, "liar")), (&6.into(), 2), "{report}");
+    assert!(report["blame_exact"] == true && count(&report, "convicted") > 0, "{report}");
+}
+
 /// Batches of two witnesses of a circuit with lookups, which must get the proofs of one machine.
 fn bench_lookups(jobs: u64, args: &str) -> Value {
     const UNTIMED_JOBS_AT_MOST: u64 = 32;

@@ -35,6 +35,7 @@ mod way;
 
 use std::{path::PathBuf, sync::Arc, time::Duration};
 
+pub use circuits::RegisterOptions;
 pub use error::Error;
 pub use jobs::Follower;
 pub use shardproof_calculator::{Input, OwnCalculator};

@@ -389,3 +389,35 @@ fn nobody_can_frame_by_asking_about_one_basis_under_another_scheme_or_place() {
         }
     }
 }
+
+/// All the batches pass for one run, so they meet in every cache. Places and bases are mixed up too.
+#[test]
+fn stacked_batches_that_share_shards_bases_and_slices_frame_nobody() {
+    let full = Fixture::generated_stack(Kind::Random, 16, 8, 3, 3);
+    let mut worker = Harness::new(core(1, ROOMY), Store::of(&full));
+    let mut acquit = |request: &Request| {
+        let [reply] = &worker.ask(request)[..] else { panic!("no single reply to {request:?}") };
+        let evidence = accuse(&worker.store, request, reply);
+        assert_eq!(evidence.verify(), Err(Acquittal::Truthful), "{request:?}");
+        reply.answer().clone()
+    };
+    for (witnesses, width, log_lanes) in [(8, 1, 1), (3, 1, 1), (2, 1, 1), (2, 2, 0), (2, 1, 0)] {
+        let mut cut = full.clone().with_lanes(width, log_lanes);
+        cut.more_slices.truncate(witnesses - 1);
+        cut.public.truncate(witnesses * cut.key.verifying.public_inputs);
+        for (query, answers) in cut.attempt(Schedule(vec![1]), |_, _, _| ()).1 {
+            for (chunk, answer) in (0..).zip(answers) {
+                let own = request(&cut, chunk, query.clone());
+                assert_eq!(acquit(&own), answer.to_bytes());
+                let elsewhere = Place { chunk: chunk ^ 2, ..own.place };
+                acquit(&Request { place: elsewhere, ..own.clone() });
+                let slices = cut.slices_of(chunk).into_iter().map(Digest::of);
+                acquit(&Request { inputs: cut.key.inputs_at(elsewhere, slices), ..own.clone() });
+                if let Query::Helper { wiring, rho } = &query {
+                    let rho = rho.iter().map(|it| *it + Fr::from(1)).collect();
+                    acquit(&Request { query: Query::Helper { wiring: *wiring, rho }, ..own });
+                }
+            }
+        }
+    }
+}

@@ -42,12 +42,12 @@ pub enum Query {
 #[allow(missing_docs, reason = "each is named after its query or stage")]
 pub enum Step {
     Wires,
+    Lanes,
     Helper,
     Rounds,
     Table,
     Fold,
     Open,
-    Lanes,
 }
 
 impl Step {

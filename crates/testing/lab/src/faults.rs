@@ -177,6 +177,7 @@ impl Faults {
                 let from = match lie {
                     Behaviour::Lie(step) => step,
                     Behaviour::ZeroHelper => Step::Helper,
+                    Behaviour::FalseSelectors => Step::Table,
                     Behaviour::Stale if !self.has_answered => return None,
                     _ => Step::Wires,
                 };
@@ -226,7 +227,10 @@ impl Faults {
             None => {
                 // The upper half of the array may be padding, which nobody is given.
                 let place = request.place;
-                let chunks = 1u64 << place.log_rows.saturating_sub(place.log_chunk + 1);
+                let chunks = match place.stack {
+                    Some(it) => u64::from(it.ranges) << it.log_groups.saturating_sub(1),
+                    None => 1 << place.log_rows.saturating_sub(place.log_chunk + 1),
+                };
                 u64::from(place.chunk) == draw % chunks
             }
         };

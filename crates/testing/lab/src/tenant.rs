@@ -7,7 +7,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use shardproof_circuit::Digest;
-use shardproof_client::{CircuitInfo, Client, ClientConfig, SubmitOptions, Submitted};
+use shardproof_client::{
+    CircuitInfo, Client, ClientConfig, RegisterOptions, SubmitOptions, Submitted,
+};
 use shardproof_protocol::api::{JobState, JobStatus};
 use shardproof_verifier::{Fr, Proof, VerifyingKey, verify};
 use tempfile::{NamedTempFile, TempPath};
@@ -102,8 +104,20 @@ impl Tenant {
         file: &Path,
         chunk_size: Option<u64>,
     ) -> Result<Self> {
+        let options = RegisterOptions { chunk_size, ..RegisterOptions::default() };
+        Self::register_with(name, config, witnesses, file, options).await
+    }
+
+    /// The same with every option.
+    pub async fn register_with(
+        name: &str,
+        config: ClientConfig,
+        witnesses: impl Witnesses,
+        file: &Path,
+        options: RegisterOptions,
+    ) -> Result<Self> {
         let client = Client::new(config)?;
-        let circuit = client.register(file, chunk_size, |_| {}).await?;
+        let circuit = client.register_with(file, options, |_| {}).await?;
         client.prepare(circuit.id).await?;
         let key = Arc::new(client.verifying_key(circuit.id).await?);
         let known = client.jobs(None, 1).await?.next_batch;

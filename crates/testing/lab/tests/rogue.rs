@@ -237,3 +237,23 @@ fn a_control_file_turns_an_honest_worker_and_the_log_shows_it() {
     let first = [Seen, Computed, truth, Seen, Cached, again].map(|event| (0, event));
     assert_eq!(told, [&first[..], &[Seen, Computed, Lie, lie].map(|event| (1, event))].concat());
 }
+
+#[test]
+fn each_kind_of_lie_spoils_a_stacked_attempt_in_a_later_group() {
+    static STACK: LazyLock<Fixture> =
+        LazyLock::new(|| Fixture::generated_stack(Kind::Random, 16, 8, 3, 4).with_lanes(1, 1));
+    assert!(Gang::with(&STACK, Behaviour::Honest).attempt().verified);
+    for behaviour in
+        Behaviour::lies_under(Scheme::Powers).into_iter().chain(Behaviour::STACKED_LIES)
+    {
+        assert_eq!(behaviour.to_string().parse(), Ok(behaviour));
+        let attempt = Gang::with(&STACK, behaviour).attempt();
+        assert!(!attempt.verified && !attempt.lies.is_empty(), "{behaviour}");
+        let first_to_fail = match behaviour {
+            Behaviour::Lie(Step::Lanes) | Behaviour::ZeroHelper => Check::SumCheck,
+            Behaviour::FalseSelectors | Behaviour::OtherWitness => Check::Evaluation,
+            _ => continue,
+        };
+        assert_eq!(STACK.localize(attempt.history), [(1, first_to_fail)], "{behaviour}");
+    }
+}

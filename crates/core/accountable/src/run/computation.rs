@@ -9,8 +9,7 @@ use bytes::Bytes;
 use rayon::prelude::*;
 use shardproof_circuit::Digest;
 use shardproof_prover::{
-    Answer, Combiner, Diagnosis, Footprint, InputKind, Progress, Refusal, Test, diagnose,
-    sums_fit,
+    Answer, Combiner, Diagnosis, Footprint, InputKind, Progress, Refusal, Test, diagnose, sums_fit,
 };
 use shardproof_verifier::{VerifiedProof, verify};
 

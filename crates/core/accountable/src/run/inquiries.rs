@@ -118,7 +118,9 @@ impl Inquiry {
         let is_false = |it: &Reply| truths.get(&it.request()).is_some_and(|t| t != it.answer());
         let is_doubtful = match findings.map(|findings| &findings.chunks[chunk as usize]) {
             Some(Finding::Wrong { .. }) => false,
-            Some(Finding::Consistent | Finding::Unbound | Finding::Cleared) => replies.any(is_false),
+            Some(Finding::Consistent | Finding::Unbound | Finding::Cleared) => {
+                replies.any(is_false)
+            }
             Some(Finding::Suspect { .. }) | None => true,
         };
         let step = |passed: &Passed| {

@@ -91,9 +91,7 @@ impl Bench {
             key: cut.key.clone(),
             public: cut.public.clone(),
             plan,
-            inputs: (0..cut.slices.len() as u32)
-                .map(|chunk| Some(cut.named_inputs(chunk)))
-                .collect(),
+            inputs: (0..cut.array().chunks()).map(|chunk| Some(cut.named_inputs(chunk))).collect(),
         };
         Self {
             cut,

@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 
 use shardproof_accountable::Body;
-use shardproof_circuit::Digest;
+use shardproof_circuit::{Digest, generate::Kind};
 use shardproof_prover::fixture::{Fixture, custom};
 use shardproof_prover::{Answer, Plan, Query, Schedule, Scheme};
 use shardproof_verifier::Fr;
@@ -15,18 +15,33 @@ const STEPS: u32 = 12;
 /// Workers below this number never lie. Each lie has a key of its own.
 const FIRST_LIAR: u8 = 3;
 
-fn bench(scheme: Scheme, witnesses: u64, schedule: &[u8]) -> (Fixture, Bench) {
+fn bench(scheme: usize, witnesses: u64, schedule: &[u8]) -> (Fixture, Bench) {
+    let scheme = [Scheme::Pst, Scheme::Powers][scheme];
     let all = Vec::from_iter((0..witnesses).map(|seed| custom::witness(STEPS, seed)));
     let cut = Fixture::under(scheme, &custom::circuit(STEPS), &all[0], 3).with_witnesses(&all);
     let plan = Plan::with_schedule(&cut.key, all.len(), Schedule(schedule.into()));
     (cut.clone(), Bench::of(cut, plan))
 }
 
-fn truth(cut: &Fixture, chunk: u32, query: &Query) -> Answer {
+pub fn truth(cut: &Fixture, chunk: u32, query: &Query) -> Answer {
     cut.chunk(chunk).answer(query, Some(&cut.basis(chunk)))
 }
 
-fn attack(seed: u64) {
+/// Groups with lookups, or lanes and groups without, and perhaps with spare places.
+fn stacked_bench(kind: usize, witnesses: u64, schedule: &[u8]) -> (Fixture, Bench) {
+    let cut = match kind {
+        0 => {
+            let all = Vec::from_iter((0..=witnesses).map(|seed| custom::witness(STEPS, seed)));
+            Fixture::stacked(&custom::circuit(STEPS), &all, 2, 3)
+        }
+        _ => Fixture::generated_stack(Kind::Random, 22, 3 * witnesses, 4, 3)
+            .with_lanes(1 + u8::from(witnesses == 2), [1, 1, 3][witnesses as usize - 1]),
+    };
+    let plan = cut.plan(Schedule(schedule.into()));
+    (cut.clone(), Bench::of(cut, plan))
+}
+
+fn attack(seed: u64, bench: fn(usize, u64, &[u8]) -> (Fixture, Bench)) {
     let mut draws = 0u64;
     let mut below = |bound: usize| {
         draws += 1;
@@ -34,8 +49,7 @@ fn attack(seed: u64) {
         u32::from_le_bytes(bytes.as_chunks().0[0]) as usize % bound
     };
     let schedule = [&[][..], &[1], &[2], &[1, 1, 1]][below(4)];
-    let (cut, mut bench) =
-        bench([Scheme::Pst, Scheme::Powers][below(2)], 1 + below(3) as u64, schedule);
+    let (cut, mut bench) = bench(below(2), 1 + below(3) as u64, schedule);
     (bench.lifetime, bench.loses_bodies) = ([usize::MAX, 2, 3][below(3)], below(2) == 0);
     let (one_in, mut liars) = ([4, 12, 30][below(3)], FIRST_LIAR..40);
     let end = bench.drive(|turn, request| {
@@ -81,17 +95,25 @@ fn attack(seed: u64) {
     assert_eq!(journal.lines(true).len(), accepted.len(), "seed {seed} gives a worker a claim");
 }
 
+fn seeds() -> std::ops::Range<u64> {
+    0..std::env::var("SEEDS").map_or(40, |seeds| seeds.parse().unwrap())
+}
+
 #[test]
 fn lies_frame_nobody_earn_nothing_and_give_no_claim() {
-    let seeds = std::env::var("SEEDS").map_or(40, |seeds| seeds.parse().unwrap());
-    (0..seeds).for_each(attack);
+    seeds().for_each(|seed| attack(seed, bench));
+}
+
+#[test]
+fn nor_do_they_with_stacked_witnesses() {
+    seeds().for_each(|seed| attack(seed, stacked_bench));
 }
 
 /// The sum-check starts from one combination of a chunk's sums, so only that is checked. Such a
 /// lie saves no work, and leaves the proof as it would have been.
 #[test]
 fn errors_that_cancel_among_one_chunks_sums_go_unnoticed() {
-    let (cut, mut bench) = bench(Scheme::Powers, 1, &[1]);
+    let (cut, mut bench) = bench(1, 1, &[1]);
     let end = bench.drive(|turn, request| {
         let mut answer = truth(&cut, turn.chunk, &request.query);
         if let Answer::Helper { sums, .. } = &mut answer {

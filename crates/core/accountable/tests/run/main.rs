@@ -8,3 +8,4 @@ mod drawn_lies;
 mod false_helper;
 mod false_openings;
 mod known_challenges;
+mod stacked;

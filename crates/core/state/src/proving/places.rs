@@ -85,7 +85,11 @@ impl Places {
     /// `None` until all the chunk's slices are stored.
     pub fn inputs(&self, chunk: u32) -> Option<Inputs> {
         let slices = self.of_chunk(chunk)?;
-        Some(self.spec.key.inputs_at(self.array.place(chunk), slices.into_iter().map(|slice| slice.digest)))
+        Some(
+            self.spec
+                .key
+                .inputs_at(self.array.place(chunk), slices.into_iter().map(|slice| slice.digest)),
+        )
     }
 
     /// Zero until all the chunk's slices are stored.

@@ -199,7 +199,8 @@ pub async fn choose_cut(
     wish: Option<u64>,
 ) -> Result<u8, ApiError> {
     let Cut { relation, gates, log_slots, .. } = cut;
-    let unfit = |excess| bad_request(format!("no chunk size fits this circuit: at best it takes {excess}"));
+    let unfit =
+        |excess| bad_request(format!("no chunk size fits this circuit: at best it takes {excess}"));
     let sizes = Cut::sizes(relation, gates, log_slots).map_err(unfit)?;
     let check = |log_chunk| {
         let widest = Cut { log_chunk, ..cut }.batch(witnesses.next_multiple_of(1 << log_slots));
@@ -210,7 +211,8 @@ pub async fn choose_cut(
     let most = fitting.next_back().unwrap_or(least);
     check(least).map_err(unfit)?;
     let Some(size) = wish else {
-        let all_lanes = narrowed(leader.chunk_size_for(gates << log_slots).await?, relation.alone());
+        let all_lanes =
+            narrowed(leader.chunk_size_for(gates << log_slots).await?, relation.alone());
         return Ok(all_lanes.saturating_sub(cut.log_lanes()).clamp(least, most));
     };
     let log_chunk = most.min(size.ilog2() as u8);

@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use shardproof_circuit::Digest;
 use shardproof_coordinator::{Leader, ledger::Ledger, records};
-use shardproof_protocol::api::ApiError;
+use shardproof_protocol::api::{ApiError, CircuitInfo};
 use shardproof_prover::{Cut, CutKey, MAX_LOG_CHUNK, Scheme};
 use shardproof_verifier::MAX_STACKED_WITNESSES;
 
@@ -31,12 +31,10 @@ pub struct Wishes {
 impl Wishes {
     /// The id from which all the file's others follow.
     pub fn root(self, file: Digest) -> Digest {
-        match self.witnesses() {
-            1 => file,
-            several => Digest::of(format!("{file} for {several} witnesses").as_bytes()),
-        }
+        CircuitInfo::first_id(file, self.witnesses())
     }
 
+    /// One by default.
     pub fn witnesses(self) -> usize {
         self.witnesses.map_or(1, usize::from)
     }

@@ -38,8 +38,10 @@ impl Reader<'_> {
     /// With the logarithm of the slots that a new key gets.
     pub async fn anew(&self, choice: R1csChoice) -> Result<(Circuit, u8), ApiError> {
         let circuit = self.open(choice).await?;
-        let log_slots = (self.setup.check_size(log_rows(&circuit), circuit.gates()))
-            .and_then(|()| self.setup.log_slots(circuit.relation(), log_rows(&circuit), self.witnesses));
+        let log_slots =
+            (self.setup.check_size(log_rows(&circuit), circuit.gates())).and_then(|()| {
+                self.setup.log_slots(circuit.relation(), log_rows(&circuit), self.witnesses)
+            });
         Ok((circuit, log_slots.map_err(refusal)?))
     }
 
@@ -54,7 +56,8 @@ impl Reader<'_> {
         {
             return Ok((usual.0, log_slots));
         }
-        for layout in R1csLayout::ALL.into_iter().filter(|&it| chosen.is_some_and(|own| own != it)) {
+        for layout in R1csLayout::ALL.into_iter().filter(|&it| chosen.is_some_and(|own| own != it))
+        {
             let other = match self.anew(R1csChoice::Given(layout)).await {
                 Err(error) if error.code == ErrorCode::BadRequest => continue,
                 other => other?,
@@ -70,7 +73,11 @@ impl Reader<'_> {
     }
 
     /// A smaller setup may have given it fewer than a new key would get.
-    async fn slots_of(&self, lost: Cut, (circuit, most): &(Circuit, u8)) -> Result<Option<u8>, ApiError> {
+    async fn slots_of(
+        &self,
+        lost: Cut,
+        (circuit, most): &(Circuit, u8),
+    ) -> Result<Option<u8>, ApiError> {
         for log_slots in (0..=*most).rev() {
             if self.key_of(circuit, log_slots, lost.log_chunk).await? == Some(lost.key) {
                 return Ok(Some(log_slots));
@@ -80,11 +87,18 @@ impl Reader<'_> {
     }
 
     /// The digest of the circuit's cut key, unless it can have none with this setup.
-    async fn key_of(&self, circuit: &Circuit, log_slots: u8, log_chunk: u8) -> Result<Option<Digest>, ApiError> {
+    async fn key_of(
+        &self,
+        circuit: &Circuit,
+        log_slots: u8,
+        log_chunk: u8,
+    ) -> Result<Option<Digest>, ApiError> {
         let Appetite { threads, bytes } =
             Appetite::of(circuit.relation(), circuit.gates(), circuit.variables(), cores());
         let (setup, circuit) = (self.setup.clone(), circuit.clone());
-        let make = move || ChunksMade::default().cut_keys(&setup, &circuit, log_slots, log_chunk, |_, _, _| Ok(()));
+        let make = move || {
+            ChunksMade::default().cut_keys(&setup, &circuit, log_slots, log_chunk, |_, _, _| Ok(()))
+        };
         match self.budget.run(bytes, threads, self.revoked, make).await? {
             Ok(key) => Ok(Some(Digest::of(&key.to_bytes()))),
             Err(Error::Malformed(_)) => Ok(None),

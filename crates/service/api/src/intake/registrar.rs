@@ -14,12 +14,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use shardproof_circuit::{Circuit, Digest, Error, KeptConstraints, R1csChoice, R1csLayout, Relation};
+use shardproof_circuit::{
+    Circuit, Digest, Error, KeptConstraints, R1csChoice, R1csLayout, Relation,
+};
 use shardproof_coordinator::{Leader, Node, keys};
 use shardproof_protocol::api::{ApiError, CircuitInfo, ErrorCode, Registration};
-use shardproof_prover::{
-    Appetite, ChunksMade, Cut, CutKey, Scheme, Setup, check_cut, log_rows,
-};
+use shardproof_prover::{Appetite, ChunksMade, Cut, CutKey, Scheme, Setup, check_cut, log_rows};
 use shardproof_slicing::blocking;
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedMutexGuard, watch};
@@ -421,9 +421,8 @@ impl Registrar {
         let turn = self.making((order.id, setup.scheme() as u8, log_chunk)).lock_owned();
         *making = Some(keygen::unless(&order.revoked, turn).await?);
         if earlier.is_none()
-            && let Some(key) = self
-                .shared_key(leader, order, &setup, Cut { log_chunk, ..cut })
-                .await?
+            && let Some(key) =
+                self.shared_key(leader, order, &setup, Cut { log_chunk, ..cut }).await?
         {
             return Ok((order.id, key));
         }
@@ -447,7 +446,8 @@ impl Registrar {
                 };
                 stored.map_err(io::Error::other)
             };
-            let key = registrar.cut(&order, &setup, &circuit, [log_slots, log_chunk], &progress, put)?;
+            let key =
+                registrar.cut(&order, &setup, &circuit, [log_slots, log_chunk], &progress, put)?;
             let id = match earlier.zip(successor) {
                 Some((cut, _)) if cut.key == Digest::of(&key.to_bytes()) => order.id,
                 Some((_, (successor, _))) => match &known {
@@ -471,7 +471,8 @@ impl Registrar {
         (made, headway): &(ChunksMade, Headway),
         put: impl Fn(&str, &[u8]) -> io::Result<()> + Sync,
     ) -> Result<CutKey, Error> {
-        let (id, chunks) = (order.id, (circuit.gates().div_ceil(1 << log_chunk) as u32) << log_slots);
+        let (id, chunks) =
+            (order.id, (circuit.gates().div_ceil(1 << log_chunk) as u32) << log_slots);
         let report = |chunks_done| {
             self.set(order, Some(Ok(Registration::Generating { id, chunks_done, chunks })))
         };

@@ -76,8 +76,11 @@ impl Setups {
         let is_source = |setup: &&Setup| {
             claimed_ceremony(setup).is_some() && setup.is_source_of(&key.verifying)
         };
-        let setup =
-            self.all.iter().find(is_source).filter(|it| it.log_rows() >= key.verifying.log_entries())?;
+        let setup = self
+            .all
+            .iter()
+            .find(is_source)
+            .filter(|it| it.log_rows() >= key.verifying.log_entries())?;
         self.has_points_of(setup, key).await.filter(|&has| has)?;
         self.ceremony.clone()?.await
     }
@@ -137,10 +140,16 @@ impl Setups {
         let all_bases = move || {
             let all = vec![OnceLock::new(); 1 << (log_entries - log_chunk)];
             // Those that this does not reach are read one by one.
-            let _ = whole.each_basis(log_rows, log_slots, log_chunk, |_, _| true, |slot, range, bytes| {
-                all[number(slot, range) as usize].get_or_init(|| Digest::of(bytes));
-                Ok(())
-            });
+            let _ = whole.each_basis(
+                log_rows,
+                log_slots,
+                log_chunk,
+                |_, _| true,
+                |slot, range, bytes| {
+                    all[number(slot, range) as usize].get_or_init(|| Digest::of(bytes));
+                    Ok(())
+                },
+            );
             all.into_iter().map(OnceLock::into_inner).collect()
         };
         let own = own.bases.get_or_init(|| blocking(all_bases)).await;

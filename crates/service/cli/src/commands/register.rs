@@ -1,8 +1,8 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use shardproof_circuit::{Circuit, Digest, R1csChoice, R1csLayout};
-use shardproof_client::{Client, Registration};
+use shardproof_circuit::{Circuit, Digest, R1csChoice};
+use shardproof_client::{CircuitInfo, Client, RegisterOptions, Registration};
 use shardproof_prover::Scheme;
 use tempfile::{NamedTempFile, TempPath};
 
@@ -11,6 +11,9 @@ use crate::layout::{self, LayoutOptions};
 use crate::output::{Outcome, Output};
 use crate::provenance::Provenance;
 use crate::{files, progress, service::Service, size};
+
+/// The most that `--witnesses` could be when it only chose a layout.
+const MAX_HINT: u16 = 64;
 
 /// Register a circuit with a service, wait for its keys, fetch its shards, and print its id.
 #[derive(clap::Args)]
@@ -55,7 +58,10 @@ pub fn run(args: Args, output: Output) -> Result<Outcome> {
     // Keys can take minutes, so a wrong file is refused first.
     args.calculator.as_deref().map(files::read_calculator).transpose()?;
     let (info, key) = args.service.call(async |client| {
-        let converted = converted(&client, &args.circuit, args.layout.choice()).await?;
+        let (converted, witnesses) =
+            to_send(&client, &args.circuit, &args.layout, args.scheme).await?;
+        let options =
+            RegisterOptions { scheme: args.scheme, chunk_size: args.chunk_size, witnesses };
         let file = converted.as_deref().unwrap_or(&args.circuit);
         let bar = progress::bar("registering", 1);
         let show = |registration: &Registration| {
@@ -64,10 +70,12 @@ pub fn run(args: Args, output: Output) -> Result<Outcome> {
                 bar.set_position(chunks_done.into());
             }
         };
-        let mut info = client.register_under(args.scheme, file, args.chunk_size, show).await?;
+        let mut info = client.register_with(file, options, show).await?;
         let best = client.best_chunk_size(info.id).await?;
         if best != 1 << info.log_chunk && args.recut {
-            info = client.register_under(args.scheme, file, Some(best), show).await?;
+            info = client
+                .register_with(file, RegisterOptions { chunk_size: Some(best), ..options }, show)
+                .await?;
         } else if best != 1 << info.log_chunk && args.chunk_size.is_none() {
             tracing::info!("chunks of 2^{} would suit the fleet now: see --recut", best.ilog2());
         }
@@ -95,29 +103,67 @@ pub fn run(args: Args, output: Output) -> Result<Outcome> {
         "{gates} gates, in {chunks} chunks of 2^{}, with keys from {source}",
         info.log_chunk
     );
+    if args.layout.witnesses > info.slots {
+        tracing::info!(
+            "{} witnesses will lie side by side, and each of those costs gas: only a new key, from \
+             powers of tau for 2^{} rows, could stack them all",
+            args.layout.witnesses.div_ceil(info.slots),
+            u32::from(info.log_rows) + args.layout.witnesses.next_power_of_two().ilog2(),
+        );
+    }
     tracing::info!("{}", describe_gas(&key, args.layout.witnesses));
     source.warn();
     output.yes(&info, info.id)
 }
 
+/// The file to send in place of the user's, and the witnesses to ask for.
+///
 /// The service converts a .r1cs file in the default way. Any other choice is made here, so that a
 /// circuit's id still tells its verifying key.
-async fn converted(client: &Client, file: &Path, choice: R1csChoice) -> Result<Option<TempPath>> {
-    if choice == R1csChoice::default() {
-        return Ok(None);
-    }
-    let circuit = layout::open(file, choice)?;
-    // The same command may have registered it before there was a quintic layout.
-    if let R1csChoice::Cheapest { witnesses } = choice
-        && R1csLayout::of(circuit.relation()) == Some(R1csLayout::Quintic)
-    {
-        let earlier = written(&layout::open(file, R1csChoice::CheapestRowByRow { witnesses })?)?;
-        let id = Digest::of_files([&earlier])?;
-        if client.circuits().await?.iter().any(|it| it.id == id) {
-            return Ok(Some(earlier));
+async fn to_send(
+    client: &Client,
+    file: &Path,
+    options: &LayoutOptions,
+    scheme: Option<Scheme>,
+) -> Result<(Option<TempPath>, Option<u16>)> {
+    let choice = options.choice_under(scheme.unwrap_or(Scheme::Powers));
+    let converted =
+        (choice != R1csChoice::default()).then(|| written(&layout::open(file, choice)?));
+    let (converted, witnesses) = (converted.transpose()?, options.witnesses);
+    if (2..=MAX_HINT).contains(&witnesses) {
+        let sent = Digest::of_files([converted.as_deref().unwrap_or(file)])?;
+        let (id, known) = (CircuitInfo::first_id(sent, witnesses.into()), client.circuits().await?);
+        if known.iter().all(|it| it.id != id)
+            && let Some(earlier) = registered_with_a_hint(&known, file, options.choice())?
+        {
+            tracing::warn!(
+                "the circuit keeps the key that it has, which stacks no witnesses: for a new id and \
+                 verifying key, add `--layout quintic`, or whichever `shardproof inspect` shows first"
+            );
+            return Ok((Some(earlier), None));
         }
     }
-    written(&circuit).map(Some)
+    Ok((converted, (witnesses > 1).then_some(witnesses)))
+}
+
+/// The file that this command sent when `--witnesses` only chose a layout, if the tenant has that
+/// circuit. Its contract may be deployed, so a repeated command must give its id.
+fn registered_with_a_hint(
+    known: &[CircuitInfo],
+    file: &Path,
+    choice: R1csChoice,
+) -> Result<Option<TempPath>> {
+    let own = Digest::of_files([file])?;
+    let ids =
+        Vec::from_iter(known.iter().filter(|it| it.slots == 1 && it.id != own).map(|it| it.id));
+    let choice = match choice {
+        _ if ids.is_empty() => return Ok(None),
+        R1csChoice::Given(_) => return Ok(None),
+        R1csChoice::Cheapest { witnesses } => R1csChoice::CheapestRowByRow { witnesses },
+        other => other,
+    };
+    let earlier = written(&layout::open(file, choice)?)?;
+    Ok(ids.contains(&Digest::of_files([&earlier])?).then_some(earlier))
 }
 
 fn written(circuit: &Circuit) -> Result<TempPath> {

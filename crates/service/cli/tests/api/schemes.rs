@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 
 use shardproof_circuit::generate::{Generator, Kind};
-use shardproof_client::{Client, SubmitOptions};
+use shardproof_client::{Client, RegisterOptions, SubmitOptions};
 use shardproof_lab::cluster::{Cluster, ClusterConfig, Role};
 use shardproof_lab::one_machine::OneMachine;
 use shardproof_protocol::api::ErrorCode;
@@ -12,6 +12,10 @@ use shardproof_prover::Scheme;
 
 use crate::common::Folder;
 use crate::service::{SMALL, Service};
+
+fn under(scheme: Option<Scheme>, chunk_size: Option<u64>) -> RegisterOptions {
+    RegisterOptions { scheme, chunk_size, witnesses: None }
+}
 
 #[tokio::test]
 async fn circuits_under_both_setups_are_proved_as_on_one_machine_and_keep_their_scheme() {
@@ -36,10 +40,11 @@ async fn circuits_under_both_setups_are_proved_as_on_one_machine_and_keep_their_
             (Generator::new(Kind::Random, 600, batch).unwrap(), folder.path("circuit"));
         generator.write_circuit(&file).unwrap();
         generator.write_witness(0, folder.path("wtns")).unwrap();
-        let info = alice.register_under(asked, &file, Some(chunk_size), |_| {}).await.unwrap();
+        let info =
+            alice.register_with(&file, under(asked, Some(chunk_size)), |_| {}).await.unwrap();
         assert_eq!(info.scheme, asked.unwrap_or(Scheme::Powers));
         let other = Scheme::ALL.into_iter().find(|scheme| *scheme != info.scheme);
-        let refusal = alice.register_under(other, &file, None, |_| {}).await.unwrap_err();
+        let refusal = alice.register_with(&file, under(other, None), |_| {}).await.unwrap_err();
         assert_eq!(refusal.code(), Some(ErrorCode::Conflict));
 
         // Lost keys are made again under the same scheme, though none is asked for.
@@ -64,6 +69,7 @@ async fn a_scheme_that_the_service_has_no_setup_for_is_refused_by_name() {
     let service = Service::start(SMALL).await;
     let file = service.folder.path("another");
     Generator::new(Kind::Random, 64, 2).unwrap().write_circuit(&file).unwrap();
-    let refusal = service.alice.register_under(Some(Scheme::Powers), &file, None, |_| {}).await;
+    let refusal =
+        service.alice.register_with(&file, under(Some(Scheme::Powers), None), |_| {}).await;
     assert!(refusal.unwrap_err().to_string().contains("no setup for the scheme powers"));
 }

@@ -52,7 +52,7 @@ pub struct Service {
     pub document: Document,
     /// The operations that have succeeded through [`Self::call`].
     pub exercised: Mutex<BTreeSet<String>>,
-    generator: Generator,
+    pub generator: Generator,
     pub folder: Folder,
 }
 

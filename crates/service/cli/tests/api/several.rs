@@ -11,7 +11,7 @@ use shardproof_verifier::{Proof, parse_public, verify};
 use crate::service::{MIXED, SMALL, Service, Shape, by, code, eventually, names};
 
 impl Service {
-    fn witnesses(&self, statements: &[u64]) -> Vec<PathBuf> {
+    pub fn witnesses(&self, statements: &[u64]) -> Vec<PathBuf> {
         statements.iter().map(|&statement| self.witness(statement)).collect()
     }
 
@@ -19,7 +19,7 @@ impl Service {
         statements.iter().flat_map(|&statement| self.public(statement)).collect()
     }
 
-    async fn submit_all(&self, batch: u64, files: &[PathBuf], slicing: Slicing) -> JobStatus {
+    pub async fn submit_all(&self, batch: u64, files: &[PathBuf], slicing: Slicing) -> JobStatus {
         self.alice.submit_all(self.circuit, batch, files, by(slicing)).await.unwrap().job
     }
 
@@ -40,7 +40,7 @@ impl Service {
         all
     }
 
-    async fn proved_all(&self, batch: u64, statements: &[u64]) -> Vec<u8> {
+    pub async fn proved_all(&self, batch: u64, statements: &[u64]) -> Vec<u8> {
         let job = self.settled(batch).await;
         let count = statements.len() as u16;
         assert_eq!((job.state, job.witnesses), (JobState::Published, Some(count)), "{job:?}");

@@ -7,6 +7,7 @@ use std::time::Instant;
 use anyhow::Result;
 use futures::future::try_join_all;
 use shardproof_circuit::generate::Kind;
+use shardproof_client::RegisterOptions;
 use shardproof_client::{ClientConfig, SubmitOptions};
 
 use super::sender::Sender;
@@ -25,8 +26,9 @@ pub struct Accomplice {
 impl Accomplice {
     pub async fn register(config: ClientConfig, binary: Option<&Path>, dir: &Path) -> Result<Self> {
         let workload = Workload::generate(Kind::Random, GATES, 1, dir.join("tiny-circuit"))?;
-        let sender =
-            Sender::register(ACCOMPLICE, config, binary, &workload, Some(CHUNK_SIZE)).await?;
+        let options =
+            RegisterOptions { chunk_size: Some(CHUNK_SIZE), ..RegisterOptions::default() };
+        let sender = Sender::register(ACCOMPLICE, config, binary, &workload, options).await?;
         Ok(Self { sender, dir: dir.to_owned() })
     }
 

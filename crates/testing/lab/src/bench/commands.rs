@@ -11,7 +11,7 @@ use async_trait::async_trait;
 use serde::Deserialize;
 use serde::de::{DeserializeOwned, IgnoredAny};
 use shardproof_circuit::Digest;
-use shardproof_client::{ClientConfig, Slicing, SubmitOptions};
+use shardproof_client::{CircuitInfo, ClientConfig, RegisterOptions, Slicing, SubmitOptions};
 use shardproof_protocol::Address;
 use shardproof_protocol::api::VerdictSummary;
 use tempfile::TempDir;
@@ -82,20 +82,26 @@ impl CommandLineTenant {
         name: &str,
         commands: Commands,
         workload: &Workload,
-        chunk_size: Option<u64>,
+        RegisterOptions { chunk_size, witnesses, .. }: RegisterOptions,
     ) -> Result<Self> {
         #[derive(Deserialize)]
         struct Jobs {
             next_batch: u64,
         }
         let (folder, observer) = (TempDir::new()?, Observer::new(commands.config.clone())?);
-        let path = format!("/v1/circuits/{}", Digest::of_files([workload.circuit.clone()])?);
+        let file = Digest::of_files([workload.circuit.clone()])?;
+        let path = format!(
+            "/v1/circuits/{}",
+            CircuitInfo::first_id(file, witnesses.map_or(1, usize::from))
+        );
         // Registering again would have the service check every key, for a minute at full size.
         let circuit: Registered = match observer.get(&path).await {
             Ok(known) if chunk_size.is_none() => known,
             _ => {
                 let cut = chunk_size.map(|size| format!("--chunk-size {size}"));
-                let register = format!("register {}", cut.unwrap_or_default());
+                let stack = witnesses.map(|most| format!(" --witnesses {most}"));
+                let register =
+                    format!("register {}{}", cut.unwrap_or_default(), stack.unwrap_or_default());
                 commands.run(&register, &[("--circuit", &workload.circuit)]).await?
             }
         };

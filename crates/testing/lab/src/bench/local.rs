@@ -54,7 +54,8 @@ impl Local {
     ) -> Result<Self> {
         // Another commit may need more gates for the same constraints.
         let gates = if options.binaries.is_some() { 2 * gates } else { gates };
-        let setup = OneMachine::new(binary, dir).setup_under(options.scheme, gates)?;
+        let setup =
+            OneMachine::new(binary, dir).setup_under(options.scheme, options.setup_gates(gates))?;
         let mut plan = ClusterConfig::new(binary, dir, setup, tenants);
         let asked = &options.cluster;
         (plan.coordinators, plan.cells) = (options.coordinators(), asked.cells);

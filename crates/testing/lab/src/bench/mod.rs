@@ -130,7 +130,8 @@ pub async fn run(options: Options, binary: &Path, dir: &Path) -> Result<Report> 
     }
     if options.check_local {
         let machine = OneMachine::new(binary, dir);
-        machine.keygen(&machine.setup_under(options.scheme, workload.gates)?, circuit)?;
+        let setup = machine.setup_under(options.scheme, options.setup_gates(workload.gates))?;
+        machine.keygen_for(options.registration().witnesses, &setup, circuit)?;
         compare_with_one_machine(&mut report, &machine, &roster, dir)?;
     }
     if options.linger {

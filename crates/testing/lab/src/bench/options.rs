@@ -6,6 +6,7 @@ use anyhow::{Result, ensure};
 use clap::ValueEnum;
 use serde::{Deserialize, Serialize};
 use shardproof_circuit::size;
+use shardproof_client::RegisterOptions;
 use shardproof_client::Slicing;
 use shardproof_protocol::api::MAX_CELLS;
 use shardproof_prover::Scheme;
@@ -252,6 +253,18 @@ pub struct ClusterOptions {
 }
 
 impl Options {
+    /// What each tenant asks of its circuit's keys.
+    pub(super) fn registration(&self) -> RegisterOptions {
+        let witnesses =
+            Some(self.workload.witnesses).filter(|&it| it > 1 && self.scheme == Scheme::Powers);
+        RegisterOptions { scheme: None, chunk_size: self.chunk_size, witnesses }
+    }
+
+    /// What the setup must serve for a circuit of so many gates.
+    pub(super) fn setup_gates(&self, gates: u64) -> u64 {
+        gates * self.registration().witnesses.map_or(1, u64::from).next_power_of_two()
+    }
+
     pub(super) fn tenants(&self) -> usize {
         let each = if self.scenario == Scenario::Market { 8 } else { 1 };
         self.load.tenants.unwrap_or(each * self.cluster.cells as usize)

@@ -35,7 +35,7 @@ impl Roster {
         let register = async |at: usize| {
             let (name, workload) = (&names[at], &workloads[circuit(at)]);
             let sender =
-                Sender::register(name, config(name)?, binary, workload, options.chunk_size);
+                Sender::register(name, config(name)?, binary, workload, options.registration());
             anyhow::Ok(Arc::new(sender.await?))
         };
         let ours = || (0..count).filter(|&tenant| options.plays(tenant));

@@ -7,7 +7,7 @@ use anyhow::Result;
 use async_trait::async_trait;
 use serde::Deserialize;
 use shardproof_circuit::Digest;
-use shardproof_client::{CircuitInfo, ClientConfig, SubmitOptions};
+use shardproof_client::{CircuitInfo, ClientConfig, RegisterOptions, SubmitOptions};
 use shardproof_protocol::api::Timeline;
 
 use super::commands::{CommandLineTenant, Commands};
@@ -52,17 +52,17 @@ impl Sender {
         config: ClientConfig,
         binary: Option<&Path>,
         workload: &Workload,
-        chunk_size: Option<u64>,
+        options: RegisterOptions,
     ) -> Result<Self> {
         let observer = Observer::new(config.clone())?;
         let submitter: Box<dyn Submitter> = match binary {
             Some(binary) => {
                 let commands = Commands { binary: binary.to_owned(), config };
-                Box::new(CommandLineTenant::register(name, commands, workload, chunk_size).await?)
+                Box::new(CommandLineTenant::register(name, commands, workload, options).await?)
             }
             None => {
                 let (witnesses, file) = (workload.witnesses.clone(), &workload.circuit);
-                Box::new(Tenant::register(name, config, witnesses, file, chunk_size).await?)
+                Box::new(Tenant::register_with(name, config, witnesses, file, options).await?)
             }
         };
         Ok(Self { name: name.to_owned(), submitter, observer })

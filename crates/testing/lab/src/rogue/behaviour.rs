@@ -19,6 +19,8 @@ pub enum Behaviour {
     OtherWitness,
     /// Helper columns of zeros, and later answers to fit.
     ZeroHelper,
+    /// A table whose selectors are false, and whose gates have their true values.
+    FalseSelectors,
     /// With [`Self::CancelDown`] on another worker, two wrong openings whose sum is right.
     CancelUp,
     /// The other half of [`Self::CancelUp`].
@@ -64,9 +66,10 @@ pub enum Behaviour {
     Insist,
 }
 
-const NAMES: [(&str, Behaviour); 26] = [
+const NAMES: [(&str, Behaviour); 28] = [
     ("honest", Behaviour::Honest),
     ("lie:wires", Behaviour::Lie(Step::Wires)),
+    ("lie:lanes", Behaviour::Lie(Step::Lanes)),
     ("lie:helper", Behaviour::Lie(Step::Helper)),
     ("lie:rounds", Behaviour::Lie(Step::Rounds)),
     ("lie:table", Behaviour::Lie(Step::Table)),
@@ -74,6 +77,7 @@ const NAMES: [(&str, Behaviour); 26] = [
     ("lie:open", Behaviour::Lie(Step::Open)),
     ("other-witness", Behaviour::OtherWitness),
     ("zero-helper", Behaviour::ZeroHelper),
+    ("false-selectors", Behaviour::FalseSelectors),
     ("cancel-up", Behaviour::CancelUp),
     ("cancel-down", Behaviour::CancelDown),
     ("false-refusal", Behaviour::FalseRefusal),
@@ -111,7 +115,10 @@ impl Behaviour {
         Self::Malformed,
     ];
 
-    /// Those, and the kinds that only this scheme has a step for.
+    /// The further kinds that stacked witnesses allow.
+    pub const STACKED_LIES: [Self; 2] = [Self::Lie(Step::Lanes), Self::FalseSelectors];
+
+    /// [`Self::LIES`], and the kinds that only this scheme has a step for.
     pub fn lies_under(scheme: Scheme) -> Vec<Self> {
         let fold = (scheme == Scheme::Powers).then_some(Self::Lie(Step::Fold));
         fold.into_iter().chain(Self::LIES).collect()

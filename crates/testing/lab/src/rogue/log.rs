@@ -155,7 +155,8 @@ pub fn read_logs(path: &Path) -> Result<Vec<Record>> {
 pub(super) fn bound(query: &Query) -> usize {
     match query {
         Query::Rounds { r, .. } | Query::Table { r, .. } | Query::Open { r, .. } => r.len(),
-        _ => 0,
+        Query::Lanes { rho, .. } | Query::Helper { rho, .. } => rho.len(),
+        Query::Wires => 0,
     }
 }
 

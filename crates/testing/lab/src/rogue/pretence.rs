@@ -27,7 +27,8 @@ impl Pretence {
     }
 
     pub fn grab(&mut self, now: Duration, Request { job, place, .. }: &Request) {
-        let chunks = 1 << place.log_rows.saturating_sub(place.log_chunk).min(16);
+        let log_groups = place.stack.map_or(0, |stack| stack.log_groups);
+        let chunks = 1 << (place.log_rows.saturating_sub(place.log_chunk) + log_groups).min(16);
         if !self.chunks.contains(&(job.run, 0)) {
             self.chunks.extend((0..chunks).map(|chunk| (job.run, chunk)));
             self.renewal = Some(now);

@@ -70,16 +70,17 @@ impl Batch {
     fn slices(&self, statements: &[Fixture], chunks: Range<u32>) -> Vec<(SliceName, Bytes)> {
         let statement = self.statement + usize::from(self.witness == Witness::Foreign);
         let source = &statements[statement % statements.len()];
-        let witnesses = statements[self.statement].layout().witnesses() as u16;
+        let witnesses = statements[self.statement].array().stacking().witnesses;
         let slice = |chunk, witness: u16, whole: &[u8]| {
             let is_cut =
                 self.witness == Witness::Malformed && (chunk, witness + 1) == (1, witnesses);
             let bytes = Bytes::copy_from_slice(&whole[..whole.len() - usize::from(is_cut)]);
             (SliceName::of(chunk, witness, &bytes), bytes)
         };
-        let of_chunk = |chunk| {
-            let slices = (0..witnesses).zip(source.slices_of(chunk).into_iter().cycle());
-            slices.map(move |(witness, whole)| slice(chunk, witness, whole))
+        let of_chunk = |chunk: u32| {
+            let all = [&source.slices].into_iter().chain(&source.more_slices);
+            let slices = (0..witnesses).zip(all.cycle());
+            slices.map(move |(witness, own)| slice(chunk, witness, &own[chunk as usize]))
         };
         chunks.flat_map(of_chunk).collect()
     }
@@ -103,7 +104,7 @@ impl Batch {
                 Heard::Registered
             }
             Call::Open => {
-                let witnesses = fixture.layout().witnesses() as u16;
+                let witnesses = fixture.array().stacking().witnesses;
                 let new =
                     NewUpload { batch, circuit: CIRCUIT, witnesses, public, deadline_s: None };
                 match intake.open_upload(tenant, new).await? {

@@ -18,6 +18,10 @@ const STATEMENTS: [&[u64]; 5] = [&[0], &[1], &[2], &[3, 0], &[4, 1, 4]];
 /// grid of two rounds and 2^9 for one of three, and those cost more.
 const CIRCUITS: [(u64, u8, u32); 3] = [(22, 3, 17), (150, 7, 2), (530, 9, 1)];
 
+/// With 32 slots: alone, in lanes, with a spare lane, in five groups of lanes, and two wide.
+const STACKED_WITNESSES: [usize; 5] = [1, 2, 3, 17, 34];
+const LOG_SLOTS: u8 = 5;
+
 /// What every seed draws its circuit from.
 pub struct Stage {
     circuits: Vec<(Arc<[Fixture]>, u32)>,
@@ -41,6 +45,25 @@ impl Stage {
     /// The same for a service that has, or grows to, so many cells.
     pub fn with_cells(self, cells: u32) -> Self {
         Self { cells: cells as usize, ..self }
+    }
+
+    /// Like [`Self::new`], with keys that stack their witnesses.
+    pub fn stacked() -> Result<Self> {
+        let folder = TempDir::new()?;
+        let statements = |(gates, log_chunk, weight)| {
+            let generator = Generator::new(Kind::Random, gates, 1)?;
+            let file = |name: u64| folder.path().join(format!("{gates}-{name}"));
+            let all = (0..5).map(|number| generator.write_witness(number, file(number)));
+            let all = all.collect::<Result<Vec<_>, _>>()?;
+            let cut = Fixture::generated_stack(Kind::Random, gates, 1, LOG_SLOTS, log_chunk);
+            let statement = |count| {
+                let own = Vec::from_iter(all.iter().cycle().skip(count).take(count).cloned());
+                cut.clone().with_witnesses(&own)
+            };
+            Ok((STACKED_WITNESSES.map(statement).into(), weight))
+        };
+        let circuits = CIRCUITS[..2].iter().copied().map(statements).collect::<Result<_>>()?;
+        Self::with(Scheme::Powers, circuits, CIRCUITS[1].0 << LOG_SLOTS)
     }
 
     /// So many statements of one circuit.

@@ -31,8 +31,8 @@ pub struct Options {
     /// The largest of several circuits is so many times the smallest.
     #[arg(long, default_value = "256", value_parser = size::parse::<u32>)]
     size_ratio: u32,
-    /// How many witnesses a batch has. The circuit has that share of the gates.
-    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=64))]
+    /// How many witnesses a batch has. The circuit has that share of the gates. With --scheme powers they are stacked.
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=4096))]
     pub witnesses: u16,
     /// Where compiled circom circuits are kept [default: circuits/compiled in the source tree].
     #[arg(long, env = "SHARDPROOF_COMPILED")]

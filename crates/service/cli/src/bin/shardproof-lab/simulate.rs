@@ -16,18 +16,18 @@ pub struct Args {
     /// The commitment scheme: pst or powers.
     #[arg(long, default_value_t = Scheme::Pst)]
     scheme: Scheme,
+    /// Prove batches of stacked witnesses, under powers of tau.
+    #[arg(long, conflicts_with = "scheme")]
+    stacked: bool,
     /// The cells that the service has, or grows to while it runs.
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..=8))]
     cells: u32,
 }
 
-pub fn run(Args { seeds, first, scheme, cells }: Args, output: Output) -> Result<Outcome> {
+pub fn run(Args { seeds, first, scheme, stacked, cells }: Args, output: Output) -> Result<Outcome> {
     let bar = progress::bar("seeds", seeds);
-    match simulate_on(
-        &Stage::new(scheme)?.with_cells(cells),
-        first..first.saturating_add(seeds),
-        || bar.inc(1),
-    ) {
+    let stage = if stacked { Stage::stacked() } else { Stage::new(scheme) }?;
+    match simulate_on(&stage.with_cells(cells), first..first.saturating_add(seeds), || bar.inc(1)) {
         Ok(tally) => {
             output.yes(json!(tally), format!("{seeds} seeds kept every promise: {tally:?}"))
         }

@@ -3,6 +3,7 @@
 
 pub(super) mod cancelling;
 pub(super) mod false_refusal;
+pub(super) mod false_selectors;
 pub(super) mod garbage;
 pub(super) mod malformed;
 pub(super) mod one_value;
@@ -38,7 +39,8 @@ pub(super) fn from_truth(
 
 /// Decodes an answer with nothing fetched, as one about `relation`.
 fn decode(relation: &Relation, request: &Request, bytes: &[u8]) -> Result<Answer, DecodeError> {
-    let layout = relation.layout(request.inputs.among(&[InputKind::Slice]).count());
+    let slices = request.inputs.among(&[InputKind::Slice]).count();
+    let layout = relation.layout(slices.unbounded_shr(request.place.log_lanes().into()));
     let layout = layout.ok_or(DecodeError::Header("number of witnesses"))?;
     Answer::from_bytes(request.place, layout, &request.query, bytes)
 }

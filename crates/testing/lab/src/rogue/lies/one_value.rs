@@ -12,7 +12,7 @@ use super::{Forgery, from_truth};
 /// Off the cube, so that the round still adds up to the claim before it.
 const GRID_NODE: usize = 2;
 /// In a row of plain gates. With another relation, any column will do.
-const FIRST_WIRE: usize = 11;
+pub(super) const FIRST_WIRE: usize = 11;
 
 pub(in crate::rogue) fn forge() -> Forgery {
     from_truth(|work, truth| spoil(work.request, truth).to_bytes())
@@ -32,7 +32,10 @@ pub(super) fn shift(mut answer: Answer, error: Fr) -> Answer {
         |point: &mut G1Affine| *point = (G1Affine::generator() * error + *point).into_affine();
     match &mut answer {
         Answer::Wires(points) | Answer::Helper { commitments: points, .. } => moved(&mut points[0]),
-        Answer::Grid(values) => values[GRID_NODE] += error,
+        Answer::Grid(values) => {
+            let node = GRID_NODE % values.len();
+            values[node] += error;
+        }
         Answer::Table(rows) => {
             let column = FIRST_WIRE % rows.len();
             rows[column] += error;
