@@ -20,7 +20,7 @@ use shardproof_circuit::Digest;
 use shardproof_prover::{Answer, Array, CutKey, check_chunks};
 
 use super::{
-    Assignment, Computation, Finding, Findings, Journal,
+    Agreement, Assignment, Computation, Finding, Findings, Journal,
     computation::{Kind, Passed, Purpose, Trial},
     worklog::pass_again,
 };
@@ -31,7 +31,9 @@ use crate::{Address, Judge, Mistrial, Reply, Request};
 pub struct Inquiries {
     /// The chunks that have an answer known to be false, or that fail a check.
     pub open: Vec<Inquiry>,
-    /// The signer and request of each reply in those attempts. Once the open chunks are replayed,
+    /// To be settled after those.
+    pub agreements: Vec<Agreement>,
+    /// The signer and request of each reply in those attempts. Once all of the above is replayed,
     /// each is a convict's, or fits the rest of its chunk.
     pub covered: BTreeSet<(Address, Digest)>,
 }
@@ -86,6 +88,7 @@ impl Journal {
         for (passed, findings) in attempts {
             let replies = passed.iter().flat_map(|it| it.entry.iter()).flat_map(|it| &it.reply);
             all.covered.extend(replies.map(|it| (it.worker(), it.request())));
+            all.agreements.extend(Agreement::all(assignment, &passed));
             let doubtful = |chunk| Inquiry::new(assignment, chunk, &passed, findings, &truths);
             let mut doubtful: Vec<_> = (0..assignment.chunks()).filter_map(doubtful).collect();
             check(&assignment.key, &mut doubtful);
@@ -118,9 +121,7 @@ impl Inquiry {
         let is_false = |it: &Reply| truths.get(&it.request()).is_some_and(|t| t != it.answer());
         let is_doubtful = match findings.map(|findings| &findings.chunks[chunk as usize]) {
             Some(Finding::Wrong { .. }) => false,
-            Some(Finding::Consistent | Finding::Unbound | Finding::Cleared) => {
-                replies.any(is_false)
-            }
+            Some(Finding::Consistent | Finding::Cleared) => replies.any(is_false),
             Some(Finding::Suspect { .. }) | None => true,
         };
         let step = |passed: &Passed| {

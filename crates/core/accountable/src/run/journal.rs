@@ -134,15 +134,13 @@ pub enum Finding {
         /// The true answer there.
         truth: Bytes,
     },
-    /// As [`Self::Consistent`], outside the first group. No commitment binds its values of the key's columns.
-    Unbound,
 }
 
 impl Finding {
     /// The first barrier at which the chunk's answer cannot stay.
     pub(crate) fn rewinds_to(&self) -> Option<usize> {
         match self {
-            Self::Consistent | Self::Unbound | Self::Cleared => None,
+            Self::Consistent | Self::Cleared => None,
             Self::Suspect { from: barrier } | Self::Wrong { barrier, .. } => Some(*barrier),
         }
     }

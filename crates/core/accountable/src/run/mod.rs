@@ -3,6 +3,7 @@
 //! Replies and the results of computations go in. [`Output`]s come out, and [`Run::question`] says
 //! what is wanted of the workers. The run does not choose who is asked.
 
+mod agreements;
 mod assignment;
 mod barrier;
 mod blame;
@@ -24,6 +25,7 @@ use shardproof_prover::{Combiner, Inputs, Refusal};
 use shardproof_verifier::VerifiedProof;
 
 pub use self::{
+    agreements::Agreement,
     assignment::Assignment,
     barrier::{Question, Rivals, Want},
     computation::{Computation, Computed, Outcome, Reads},
@@ -281,7 +283,7 @@ impl Run {
             2 => Depth::FirstThorough,
             _ => Depth::Thorough,
         };
-        self.blame = Some(Blame::new(depth, self.assignment.array()));
+        self.blame = Some(Blame::new(depth, self.assignment.chunks()));
         self.compute(Kind::Diagnose(self.passed.clone()));
     }
 

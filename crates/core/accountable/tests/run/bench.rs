@@ -252,9 +252,18 @@ impl Bench {
             let computation = dispute.replay(&assignment, &self.convicts);
             replay(self, computation);
         }
-        for inquiry in journal.inquiries(&assignment, is_proved).open {
+        let inquiries = journal.inquiries(&assignment, is_proved);
+        for inquiry in inquiries.open {
             let computation = inquiry.replay(&assignment, &self.convicts);
             replay(self, computation);
+        }
+        for agreement in inquiries.agreements {
+            while let Some((signer, computation)) = agreement.replay(&assignment, &self.convicts) {
+                replay(self, Some(computation));
+                if !self.convicts.contains(&signer) {
+                    break;
+                }
+            }
         }
         cost
     }

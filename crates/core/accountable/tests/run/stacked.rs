@@ -18,17 +18,22 @@ fn stack() -> (Fixture, Bench) {
     (cut.clone(), Bench::of(cut, plan))
 }
 
+/// The gate keeps its value, so the chunk's sum-check holds.
+fn falsify_selectors(rows: &mut [Fr]) {
+    let first_wire = rows[11];
+    rows[0] += Fr::from(1);
+    rows[4] -= first_wire;
+}
+
 /// From the third attempt up to `spoiled`, a new key gives false openings. That hides one table with
-/// false selectors, under which the gate keeps its value.
+/// false selectors.
 fn hide_false_selectors(cut: &Fixture, bench: &mut Bench, spoiled: u32) {
     let last = bench.barriers() - 1;
     let end = bench.drive(|turn, request| {
         let mut answer = truth(cut, turn.chunk, &request.query);
         let worker = match &mut answer {
             Answer::Table(rows) if (turn.attempt, turn.chunk) == (3, LATER) => {
-                let first_wire = rows[11];
-                rows[0] += Fr::from(1);
-                rows[4] -= first_wire;
+                falsify_selectors(rows);
                 SKIPPER
             }
             // These change the challenges, so that the third attempt asks for every table anew.
@@ -83,16 +88,28 @@ fn a_convicts_opening_takes_the_helper_of_its_chunk_with_it() {
     assert_eq!(bench.convicts, [address(1)].into());
 }
 
+/// The first group's liar is found by its opening, which leaves nothing true to compare with.
 #[test]
-fn no_proof_vouches_for_a_later_groups_answers_in_a_failed_attempt() {
-    let (cut, mut bench) = stack();
+fn colluders_who_give_one_range_the_same_false_selectors_in_every_group_are_all_convicted() {
+    let cut = Fixture::generated_stack(Kind::Random, 22, 6, 3, 3).with_lanes(1, 1);
+    let mut bench = Bench::of(cut.clone(), cut.plan(Schedule(vec![1])));
     let end = bench.drive(|turn, request| {
-        let is_liar = (turn.attempt, turn.chunk, request.query.name()) == (1, 0, "rounds");
-        let answer = truth(&cut, turn.chunk + u32::from(is_liar), &request.query);
-        Some((u8::from(is_liar), answer.to_bytes().into()))
+        let mut answer = truth(&cut, turn.chunk, &request.query);
+        let worker = match (&mut answer, turn.attempt, request.place.range()) {
+            (Answer::Table(rows), 1, 0) => {
+                falsify_selectors(rows);
+                1 + request.place.group() as u8
+            }
+            // This changes the challenges, so that none of those tables is used or asked for again.
+            (Answer::Grid(values), 1, 1) if (turn.barrier, turn.chunk) == (1, 1) => {
+                values[2] += Fr::from(1);
+                4
+            }
+            _ => HONEST,
+        };
+        Some((worker, answer.to_bytes().into()))
     });
-    let journal = bench.journal();
-    let unvouched = journal.lines(true).into_iter().filter(|it| it.unvouched.is_some());
-    let chunks = std::collections::BTreeSet::from_iter(unvouched.map(|it| it.chunk));
-    assert_eq!((end, chunks), (Ok(()), (LATER..6).collect()));
+    assert_eq!((end, &bench.convicts), (Ok(()), &[1, 4].map(address).into()));
+    bench.audit(true);
+    assert_eq!(bench.convicts, [1, 2, 3, 4].map(address).into());
 }

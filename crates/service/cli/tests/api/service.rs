@@ -12,7 +12,7 @@ use shardproof_circuit::{Digest, Witness};
 use shardproof_client::{Client, ClientConfig, Error, Slicing, SubmitOptions};
 use shardproof_lab::cluster::{Cluster, ClusterConfig, Role, credentials::TOKENS};
 use shardproof_protocol::api::{ErrorCode, JobState, JobStatus, Pack, SliceName, Tokens};
-use shardproof_prover::{Carried, CutKey, Shard, slice};
+use shardproof_prover::{Carried, CutKey, Scheme, Shard, slice};
 use shardproof_verifier::{Proof, format_public, parse_public, verify};
 
 use crate::common::Folder;
@@ -26,6 +26,7 @@ pub const OURS: &str = env!("CARGO_BIN_EXE_shardproof");
 pub struct Shape {
     pub log_gates: u8,
     pub log_chunk: u8,
+    pub scheme: Scheme,
     pub coordinators: usize,
     pub workers: usize,
     pub flags: &'static str,
@@ -36,6 +37,7 @@ pub struct Shape {
 pub const SMALL: Shape = Shape {
     log_gates: 9,
     log_chunk: 6,
+    scheme: Scheme::Pst,
     coordinators: 1,
     workers: 2,
     flags: "",
@@ -82,7 +84,11 @@ impl Service {
         if shape.coordinators > 1 {
             folder.0.await_room_for_stores().await;
         }
-        folder.run(0, &format!("setup --gates 2^{} --insecure-seed 1 --out srs", shape.log_gates));
+        let Shape { log_gates, scheme, .. } = shape;
+        folder.run(
+            0,
+            &format!("setup --gates 2^{log_gates} --scheme {scheme} --insecure-seed 1 --out srs"),
+        );
         let generator = Generator::new(Kind::Random, 1 << shape.log_gates, 1).unwrap();
         generator.write_circuit(folder.path("circuit")).unwrap();
         let tenants = ["alice", "bob"].map(String::from);

@@ -8,6 +8,7 @@ use shardproof_client::{CircuitInfo, Error, RegisterOptions, Slicing};
 use shardproof_coordinator::keys;
 use shardproof_lab::cluster::Role;
 use shardproof_protocol::api::{ErrorCode, FailureCode};
+use shardproof_prover::Scheme;
 
 use crate::service::{SMALL, Service, Shape, code, eventually};
 
@@ -17,7 +18,7 @@ const ROOMY: Shape = Shape { log_gates: 16, log_chunk: 14, ..SMALL };
 impl Service {
     /// Alice's circuit has two ranges, and is registered for so many witnesses.
     async fn stacked(shape: Shape, witnesses: u16) -> (Self, CircuitInfo) {
-        let mut service = Self::start(shape).await;
+        let mut service = Self::start(Shape { scheme: Scheme::Powers, ..shape }).await;
         service.generator = Generator::new(Kind::Random, 200, 1).unwrap();
         service.generator.write_circuit(service.folder.path("small")).unwrap();
         let info = service.register_for(witnesses, 1 << 7).await.unwrap();
@@ -92,7 +93,7 @@ async fn a_recut_and_a_mended_key_keep_their_slots_under_a_larger_setup() {
     service.submit_all(0, &service.witnesses(&statements), Slicing::Auto).await;
     let coordinator = &service.cluster.coordinators[0].process;
     coordinator.kill();
-    service.folder.run(0, "setup --gates 2^12 --insecure-seed 1 --out larger");
+    service.folder.run(0, "setup --gates 2^12 --scheme powers --insecure-seed 1 --out larger");
     fs::rename(service.folder.path("larger"), service.folder.path("srs")).unwrap();
     for blob in [keys::key, keys::cut_key_copy].map(|name| name(info.cut_key.unwrap())) {
         fs::remove_file(service.blob(&blob)).unwrap();

@@ -96,6 +96,14 @@ pub(super) async fn audit(task: &Audit, shop: &Workshop) -> Result<Audited, Setb
     for inquiry in inquiries.open {
         court.judge(inquiry.signers(), inquiry.replay(&assignment, &court.convicts)).await?;
     }
+    for agreement in inquiries.agreements {
+        while let Some((signer, replay)) = agreement.replay(&assignment, &court.convicts) {
+            court.judge([signer].into(), Some(replay)).await?;
+            if !court.convicts.contains(&signer) {
+                break;
+            }
+        }
+    }
     // An earlier leader may have died in that blame, or a key may have been missing.
     if ended_in_blame && !task.is_explained && journal.signers().is_disjoint(&court.convicts) {
         court.finish_blame(run).await?;
