@@ -90,7 +90,6 @@ async fn more_witnesses_than_fit_are_refused_at_registration() {
 async fn a_recut_and_a_mended_key_keep_their_slots_under_a_larger_setup() {
     let (service, info) = Service::stacked(Shape { workers: 0, log_gates: 10, ..SMALL }, 16).await;
     let (key, statements) = (service.alice.verifying_key(info.id).await.unwrap(), [0, 1, 2, 3, 4]);
-    service.submit_all(0, &service.witnesses(&statements), Slicing::Auto).await;
     let coordinator = &service.cluster.coordinators[0].process;
     coordinator.kill();
     service.folder.run(0, "setup --gates 2^12 --scheme powers --insecure-seed 1 --out larger");
@@ -105,5 +104,6 @@ async fn a_recut_and_a_mended_key_keep_their_slots_under_a_larger_setup() {
     assert!(recut.id != info.id && service.alice.verifying_key(recut.id).await.unwrap() == key);
     assert_eq!((info.slots, service.register_for(15, 1 << 7).await.unwrap().slots), (4, 16));
     service.cluster.fleet.add(vec![Role::Worker]).unwrap();
+    service.submit_all(0, &service.witnesses(&statements), Slicing::Auto).await;
     service.proved_all(0, &statements).await;
 }
