@@ -60,7 +60,7 @@ export interface components {
             ceremony?: string | null;
             /**
              * Format: int32
-             * @description Chunks that hold gates. A witness has one slice for each.
+             * @description Chunks that hold gates, in a batch of one witness. A witness has one slice for each.
              */
             chunks: number;
             /** @description The BLAKE3 hash of its cut key, for a client that keeps that. */
@@ -72,7 +72,8 @@ export interface components {
             gates: number;
             /**
              * @description The BLAKE3 hash of the file that was registered. If the service had that file under a setup
-             *     that it has since replaced, or with another chunk size, a hash of that hash and of what is new.
+             *     that it has since replaced, or with another chunk size, or if it was registered for several
+             *     witnesses, a hash of that hash and of what is new.
              */
             id: string;
             /** @description The setup came from a seed, so whoever knows the seed can forge proofs. */
@@ -101,6 +102,11 @@ export interface components {
             scheme: string;
             /** @description The id that the keys state for their setup, as `shardproof setup` prints it. */
             setup: string;
+            /**
+             * Format: int32
+             * @description A batch of up to so many witnesses is stacked: each adds gas only for its public inputs.
+             */
+            slots?: number;
         };
         /**
          * @description What became of a request, for the purpose of pay.

@@ -64,7 +64,7 @@ class CircuitInfo(TypedDict):
     """
     chunks: int
     """
-    Chunks that hold gates. A witness has one slice for each.
+    Chunks that hold gates, in a batch of one witness. A witness has one slice for each.
     """
     cut_key: NotRequired[str | None]
     """
@@ -77,7 +77,8 @@ class CircuitInfo(TypedDict):
     id: str
     """
     The BLAKE3 hash of the file that was registered. If the service had that file under a setup
-    that it has since replaced, or with another chunk size, a hash of that hash and of what is new.
+    that it has since replaced, or with another chunk size, or if it was registered for several
+    witnesses, a hash of that hash and of what is new.
     """
     insecure: bool
     """
@@ -106,6 +107,10 @@ class CircuitInfo(TypedDict):
     setup: str
     """
     The id that the keys state for their setup, as `shardproof setup` prints it.
+    """
+    slots: NotRequired[int]
+    """
+    A batch of up to so many witnesses is stacked: each adds gas only for its public inputs.
     """
 
 
