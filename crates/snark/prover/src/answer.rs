@@ -48,6 +48,12 @@ pub enum Refusal {
 }
 
 impl Answer {
+    /// What it says of the key's columns, which is the same for one range in every group.
+    pub fn key_columns(&self, layout: Layout) -> Vec<Fr> {
+        let Self::Table(rows) = self else { return Vec::new() };
+        rows.chunks(layout.width()).flat_map(|row| &row[layout.key()]).copied().collect()
+    }
+
     /// A status byte, which is zero unless this is a refusal, and then the values in order.
     pub fn to_bytes(&self) -> Vec<u8> {
         if let Self::Refusal(refusal) = self {

@@ -51,12 +51,11 @@ pub(crate) fn check_answers(key: &CutKey, array: Array, history: &History) -> Ve
 
     // A range has the same columns of the key in every group, and in group 0 its opening binds them.
     let of_key = |chunk: usize| {
-        let table = split_opening(&chunks[chunk].1).0.last().map_or(&[][..], |it| it.1.scalars());
-        table.chunks(array.layout().width()).map(|row| &row[array.layout().key()])
+        split_opening(&chunks[chunk].1).0.last().map(|(_, table)| table.key_columns(array.layout()))
     };
     for chunk in array.ranges() as usize..chunks.len() {
         let first = chunk % array.ranges() as usize;
-        if failed[first].is_none() && of_key(chunk).ne(of_key(first)) {
+        if failed[first].is_none() && of_key(chunk) != of_key(first) {
             failed[chunk].get_or_insert(Check::Evaluation);
         }
     }

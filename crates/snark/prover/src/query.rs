@@ -104,6 +104,16 @@ impl Query {
         self.step().name()
     }
 
+    /// Whether the answer commits to the helpers.
+    pub fn fixes_helpers(&self) -> bool {
+        matches!(self, Self::Helper { .. })
+    }
+
+    /// Whether the answer has [values of the key's columns](crate::Answer::key_columns).
+    pub fn shows_the_key(&self) -> bool {
+        matches!(self, Self::Table { .. })
+    }
+
     /// Whether the answer takes an MSM. The other steps are field work only.
     pub fn has_msm(&self) -> bool {
         self.step().has_msm()

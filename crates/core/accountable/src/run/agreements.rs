@@ -9,8 +9,6 @@ use alloc::{
     vec::Vec,
 };
 
-use shardproof_prover::{Answer, Query};
-
 use super::{Assignment, Computation, computation::Passed};
 use crate::Address;
 
@@ -23,15 +21,13 @@ pub struct Agreement {
 impl Agreement {
     pub(super) fn all(assignment: &Assignment, attempt: &[Passed]) -> Vec<Self> {
         let (array, mut all) = (assignment.array(), Vec::new());
-        let tables = attempt.iter().find(|it| matches!(it.combiner.query(), Query::Table { .. }));
+        let tables = attempt.iter().find(|it| it.combiner.query().shows_the_key());
         let Some(tables) = tables.filter(|_| array.stacking().groups() > 1) else { return all };
         for range in 0..array.ranges() {
             let mut sorted = BTreeMap::<Vec<_>, Vec<u32>>::new();
             for chunk in (range..array.chunks()).step_by(array.ranges() as usize) {
                 let answer = tables.decode(chunk as usize, tables.entry[chunk as usize].answer());
-                let (Answer::Table(rows), layout) = (answer, array.layout()) else { continue };
-                let of_key = rows.chunks(layout.width()).flat_map(|row| &row[layout.key()]);
-                sorted.entry(of_key.copied().collect()).or_default().push(chunk);
+                sorted.entry(answer.key_columns(array.layout())).or_default().push(chunk);
             }
             all.extend(sorted.into_values().map(|chunks| Self { tables: tables.clone(), chunks }));
         }
