@@ -36,17 +36,28 @@ impl Slicer {
         };
         let room = u64::from(self.threads) * SHARD_BYTES_A_THREAD;
         let size = LEAST_WAVE.max(room / key.max_witness_bytes()) as usize;
+        // An earlier witness may have its flaw in a later chunk.
+        let earliest = move |start: usize, mut stop: Stop<E>| async move {
+            while let Stop::Flawed { witness, .. } = stop
+                && let end = usize::from(witness - first)
+                && end > start
+                && let Err(earlier) = slices(start, end).try_for_each(|_| ready(Ok(()))).await
+            {
+                stop = earlier;
+            }
+            stop
+        };
         let wave = move |start| {
-            slices(start, witnesses.len().min(start + size)).or_else(move |mut stop| async move {
-                // An earlier witness may have its flaw in a later chunk.
-                while let Stop::Flawed { witness, .. } = stop
-                    && let end = usize::from(witness - first)
-                    && end > start
-                    && let Err(earlier) = slices(start, end).try_for_each(|_| ready(Ok(()))).await
-                {
-                    stop = earlier;
+            let all = slices(start, witnesses.len().min(start + size));
+            stream::try_unfold(all, move |mut rest| async move {
+                match rest.try_next().await {
+                    Ok(slice) => Ok(slice.map(|slice| (slice, rest))),
+                    Err(stop) => {
+                        // Its later chunks hold threads until then.
+                        drop(rest);
+                        Err(earliest(start, stop).await)
+                    }
                 }
-                Err(stop)
             })
         };
         stream::iter((0..witnesses.len()).step_by(size)).flat_map(wave).boxed()

@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use futures::future::{join_all, pending, ready};
 use futures::{StreamExt, TryStreamExt, stream};
+use shardproof_circuit::Witness;
+use shardproof_circuit::generate::{Generator, Kind};
 use shardproof_prover::Shard;
 use shardproof_prover::fixture::{Fixture, custom};
 use shardproof_slicing::{Cutting, Slicer, Stop};
@@ -45,4 +47,22 @@ async fn what_a_witness_carries_counts_against_its_share() {
     for _ in 0..200 {
         slice(&share, &cut).await.unwrap();
     }
+}
+
+/// Each chunk takes two of three threads, so the second is waiting for its own when the first fails.
+#[tokio::test]
+async fn looking_for_an_earlier_flaw_waits_for_no_thread_of_the_batch_that_stopped() {
+    let (folder, generator) =
+        (tempfile::tempdir().unwrap(), Generator::new(Kind::Random, 1 << 15, 1).unwrap());
+    let (cut, file) =
+        (Fixture::generated(Kind::Random, 1 << 15, 0, 13), folder.path().join("wtns"));
+    let mut witnesses = vec![generator.write_witness(0, &file).unwrap(); 64];
+    let mut bytes = std::fs::read(file).unwrap();
+    bytes[Witness::file_bytes(9) as usize] ^= 1;
+    witnesses[63] = Witness::from_bytes(bytes).unwrap();
+    let slicer = Slicer::new(3.try_into().unwrap()).share(usize::MAX);
+    let shard = |chunk: u32| ready(Shard::from_bytes(&cut.shards[chunk as usize]));
+    let mut slices = slicer.batch(&cut.key, (0, &witnesses), ready, shard);
+    let first = timeout(Duration::from_secs(300), slices.next()).await;
+    assert!(matches!(first, Ok(Some(Err(Stop::Flawed { witness: 63, .. })))));
 }
