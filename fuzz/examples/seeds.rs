@@ -166,7 +166,7 @@ fn notes(notes: &[SignedNote; 2]) {
 }
 
 fn relay() {
-    let published = |(batch, witnesses, public): (u64, u8, &str)| PublishedProof {
+    let published = |(batch, witnesses, public): (u64, u16, &str)| PublishedProof {
         batch,
         circuit: Digest::of(b""),
         witnesses,

@@ -24,7 +24,7 @@ fuzz_target!(|bytes: &[u8]| {
 
     let path = folder.join(RECORD_FILE);
     std::fs::write(&path, earlier).unwrap();
-    Record::open(&folder).add(mail);
+    Record::open(&folder).add(0, mail);
     let note = |entry| if let Entry::Note(note) = entry { Some(*note) } else { None };
     let kept = Vec::from_iter(read_record(&path, u64::MAX).unwrap().into_iter().filter_map(note));
     assert!(kept.ends_with(&sent), "whatever the file held, no note is lost");
