@@ -1,13 +1,15 @@
 //! Who misbehaves in which job. Each rogue works that out for itself, from its command line and
 //! the request in its hands, so a fleet on separate machines needs nobody to direct it.
 
+mod spells;
+
 use std::fs::{self, File};
 use std::io::Write;
 use std::path::PathBuf;
 use std::process::Command;
 use std::str::FromStr;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use clap::ValueEnum;
 use shardproof_circuit::Digest;
@@ -17,6 +19,7 @@ use shardproof_prover::Step;
 
 use crate::process::kill_self;
 use crate::rogue::{Behaviour, Script};
+use spells::Spell;
 
 /// How long a straggler waits before each reply, and a frozen worker stays frozen.
 pub(crate) const PAUSE: Duration = Duration::from_secs(2);
@@ -39,8 +42,8 @@ pub enum Fault {
     Mute,
 }
 
-/// A fault, in the jobs that its scenario names, in one batch alone, or in every one: `cheater`,
-/// `cheater@3` or `cheater@all`.
+/// A fault, in the jobs that its scenario names, in one batch alone, in every one, or by the clock:
+/// `cheater`, `cheater@3`, `cheater@all` or `cheater@clock`.
 #[derive(Clone, Copy, Debug)]
 pub struct Cue {
     fault: Fault,
@@ -52,6 +55,7 @@ enum Batches {
     ByScenario,
     One(u64),
     All,
+    ByClock,
 }
 
 impl FromStr for Cue {
@@ -61,8 +65,13 @@ impl FromStr for Cue {
         let (fault, batches) = match text.split_once('@') {
             None => (text, Batches::ByScenario),
             Some((fault, "all")) => (fault, Batches::All),
+            Some((fault @ ("straggler" | "cheater" | "churn"), "clock")) => {
+                (fault, Batches::ByClock)
+            }
             Some((fault, batch)) => {
-                let batch = batch.parse().map_err(|_| "write FAULT, FAULT@BATCH or FAULT@all")?;
+                let batch = batch.parse().map_err(|_| {
+                    "write FAULT, FAULT@BATCH or FAULT@all; straggler, cheater and churn also take @clock"
+                })?;
                 (fault, Batches::One(batch))
             }
         };
@@ -98,7 +107,8 @@ impl FromStr for Seat {
 pub struct Faults {
     /// Take part in these faults: straggler, cheater, rotating, churn, spoiler, sleeper, rejoin,
     /// staircase (among the colluders of --seat), understate, grab, mute. With @BATCH after one, only
-    /// in that batch, and with @all in every one. Tenants whose names start with "clean" are spared.
+    /// in that batch, and with @all in every one. With @clock and --seat, one worker in twenty straggles,
+    /// a new one cheats every 10 s, and churn ends each after 1,000 s on average. Tenants whose names start with "clean" are spared.
     #[arg(long, value_delimiter = ',', requires = "parts")]
     faults: Vec<Cue>,
     /// The kinds of lie that cheaters take turns at [default: all].
@@ -126,11 +136,16 @@ impl Script for Faults {
     fn behaviours(&mut self, request: &Request) -> Vec<Behaviour> {
         let job = &request.job;
         let is_liar = || self.holds("liar", job, "");
-        let cued = self.faults.iter().filter(|cue| cue.covers(job)).map(|cue| cue.fault);
+        let covering = self.faults.iter().filter(|cue| cue.covers(job));
+        let is_by_clock = |cue: &&Cue| matches!(cue.batches, Batches::ByClock);
+        let by_clock =
+            covering.clone().filter(is_by_clock).filter_map(|it| self.play_spell(it.fault));
+        let cued = covering.filter(|cue| !is_by_clock(cue)).map(|cue| cue.fault);
         let may_become_liar = cued.clone().any(|fault| fault == Fault::Cheater) && !is_liar();
         let mut behaviours: Vec<_> = cued.filter_map(|fault| self.play(fault, request)).collect();
         // Nobody else will take the part, so the request that it came with must be answered.
         behaviours.extend((may_become_liar && is_liar()).then_some(Behaviour::Insist));
+        behaviours.extend(by_clock);
         behaviours
     }
 
@@ -169,10 +184,7 @@ impl Faults {
                 self.is_cast("straggler", request).then_some(Behaviour::Wait(PAUSE))
             }
             Fault::Cheater => {
-                let turn = (turn(job) / JOBS_FOR_EACH_LIE + tenant_number(job))
-                    .wrapping_add(self.fault_seed);
-                let kinds = if self.lies.is_empty() { &Behaviour::LIES } else { &self.lies[..] };
-                let lie = kinds[(turn % kinds.len() as u64) as usize];
+                let lie = self.lie(turn(job) / JOBS_FOR_EACH_LIE + tenant_number(job));
                 // A chunk may change hands, so the part waits for the step at which it is played.
                 let from = match lie {
                     Behaviour::Lie(step) => step,
@@ -211,6 +223,30 @@ impl Faults {
                 None
             }
         }
+    }
+
+    fn play_spell(&self, fault: Fault) -> Option<Behaviour> {
+        let spell = Spell::at(UNIX_EPOCH.elapsed().ok()?, self.fault_seed, self.seat?);
+        // The successor in this seat is a new machine, and does not inherit the part.
+        let is_first = |part: &str, number: u64| {
+            let path = self.parts.as_ref().map(|parts| parts.join(format!("{number}.{part}")));
+            self.claim_file(path.clone()) || self.holds_file(path)
+        };
+        match fault {
+            Fault::Straggler => spell.straggles().then_some(Behaviour::Wait(PAUSE)),
+            Fault::Cheater => {
+                let since = spell.lies_since().filter(|&since| is_first("liar", since));
+                since.map(|since| self.lie(since))
+            }
+            _ if spell.dies() && is_first("exit", spell.number) => kill_self(),
+            _ => None,
+        }
+    }
+
+    /// The kinds take turns.
+    fn lie(&self, turn: u64) -> Behaviour {
+        let kinds = if self.lies.is_empty() { &Behaviour::LIES } else { &self.lies[..] };
+        kinds[(turn.wrapping_add(self.fault_seed) % kinds.len() as u64) as usize]
     }
 
     /// Puts on record that this process has misbehaved in the job.
@@ -257,23 +293,27 @@ impl Faults {
     }
 
     fn draw(&self, part: &str, job: &JobName) -> u64 {
-        let lot = format!("{} {part} {} {}", self.fault_seed, job.tenant, job.batch);
-        u64::from_le_bytes(
-            *blake3::hash(lot.as_bytes()).as_bytes().first_chunk().expect("32 bytes"),
-        )
+        lot(&format!("{} {part} {} {}", self.fault_seed, job.tenant, job.batch))
     }
 
     /// Takes the part, unless somebody has taken it before.
     fn claim(&self, part: &str, job: &JobName, detail: &str) -> bool {
-        self.file(part, job, detail).is_some_and(|path| {
+        self.claim_file(self.file(part, job, detail))
+    }
+
+    fn claim_file(&self, path: Option<PathBuf>) -> bool {
+        path.is_some_and(|path| {
             let file = fs::create_dir_all(path.with_file_name("")).and(File::create_new(path));
             file.and_then(|mut file| file.write_all(self.name().as_bytes())).is_ok()
         })
     }
 
     fn holds(&self, part: &str, job: &JobName, detail: &str) -> bool {
-        let holder = self.file(part, job, detail).and_then(|path| fs::read_to_string(path).ok());
-        holder == Some(self.name())
+        self.holds_file(self.file(part, job, detail))
+    }
+
+    fn holds_file(&self, path: Option<PathBuf>) -> bool {
+        path.and_then(|path| fs::read_to_string(path).ok()) == Some(self.name())
     }
 
     fn name(&self) -> String {
@@ -293,10 +333,14 @@ impl Cue {
                 self.fault != Fault::Cheater || turn(job).is_multiple_of(JOBS_FOR_EACH_LIE)
             }
             Batches::One(batch) => batch == job.batch,
-            Batches::All => true,
+            Batches::All | Batches::ByClock => true,
         };
         is_named && !job.tenant.starts_with(SPARED)
     }
+}
+
+fn lot(name: &str) -> u64 {
+    u64::from_le_bytes(*blake3::hash(name.as_bytes()).as_bytes().first_chunk().expect("32 bytes"))
 }
 
 /// Tenants are set apart by their numbers, so that they do not all meet a liar at once.
