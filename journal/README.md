@@ -9,7 +9,9 @@ are not kept up to date with the code; [`docs/`](../docs) is. Several cite `scri
 |---|---|
 | [proof-system](proof-system.md) | What is taken from Cirrus and HyperPianist, what differs, and which of their faults are excluded? |
 | [relation](relation.md) | How do one prover and three verifiers take any gates, lookups and several witnesses, and what does that cost? |
+| [stacked-witnesses](stacked-witnesses.md) | How do thousands of witnesses share one small key and one proof? |
 | [verifiers](verifiers.md) | How do we know that three verifiers can say no, and what do they cost in time and gas? |
+| [verifier-gas](verifier-gas.md) | Where does the contract's gas go, and what saved some? |
 | [ceremony](ceremony.md) | How can strangers make a setup for multilinear KZG, and check it? |
 | [public-setup](public-setup.md) | How is a column opened in chunks over public powers of tau, and what does that cost? |
 | [trusting-a-setup](trusting-a-setup.md) | How is a leaked setup replaced, a ceremony recognised, and an import that constrains nothing refused? |
@@ -32,6 +34,7 @@ are not kept up to date with the code; [`docs/`](../docs) is. Several cite `scri
 | [field-kernels](field-kernels.md) | How do AVX-512 IFMA and portable arithmetic give the same bytes, with little written twice? |
 | [avx2-kernel](avx2-kernel.md) | What is fastest without AVX-512: MULX and ADX, or floating-point multiplies? |
 | [msm](msm.md) | How is a batch-affine MSM made complete, with no slow inputs? |
+| [msm-chains](msm-chains.md) | How near the multiplier's limit can an MSM's additions come? |
 | [fast-chunks](fast-chunks.md) | How did a gate go from 38 to under 4 µs? |
 | [lean-workers](lean-workers.md) | What does a worker spend beyond the chunk function? |
 
@@ -52,6 +55,7 @@ are not kept up to date with the code; [`docs/`](../docs) is. Several cite `scri
 | [guards](guards.md) | When colluders lie one at a time, should steps be replicated or probed? |
 | [narrow-links](narrow-links.md) | Why did five batches sent at once all finish last, and which way should a witness go? |
 | [several-witnesses](several-witnesses.md) | How does a batch of up to 64 witnesses go through a service that was made for one? |
+| [stacked-batches](stacked-batches.md) | What changes in slicing, scheduling and blame when a batch has thousands? |
 | [witness-path](witness-path.md) | Who slices a 1 GiB witness, and where does the time before the acknowledgement go? |
 | [worker-link](worker-link.md) | How does a worker log in, fetch, and find a new leader within seconds? |
 | [blame-at-scale](blame-at-scale.md) | What does blame cost with a thousand chunks, and what bounds its memory? |
@@ -64,21 +68,28 @@ are not kept up to date with the code; [`docs/`](../docs) is. Several cite `scri
 | [gateway-budget](gateway-budget.md) | What can all workers together cost the leader, and how does a newcomer get in during a flood? |
 | [damaged-blobs](damaged-blobs.md) | How is a damaged blob or proof caught and mended, and a job that makes leaders panic set aside? |
 | [registrations](registrations.md) | How does a circuit's id keep its verifying key when the metadata store, or a blob, is lost? |
+| [retiring-circuits](retiring-circuits.md) | What does retiring a circuit free, and what stays? |
 | [sealed-records](sealed-records.md) | How is a damaged or deleted record seen and mended, and how is a metadata store tied to its bucket? |
 | [allocator](allocator.md) | Why did the leader's memory creep with nothing leaking? |
 | [operator](operator.md) | What should the dashboard, the metrics and the receipts show? |
 | [workers-pay](workers-pay.md) | What must a coordinator sign so that a worker can show that it was underpaid, and what does each step cost? |
 | [receipt-chain](receipt-chain.md) | How does a market miss no payment, and make none twice, after a restore that the service cannot see? |
 | [relay](relay.md) | How do proofs reach a chain through drops, reorganizations and crashes, with no state kept? |
+| [registry](registry.md) | How does one relay serve any rollup's contract? |
 | [clients](clients.md) | How much of a client can be generated from the OpenAPI document? |
 | [calculators](calculators.md) | How is a witness calculated from a batch's inputs, by code that may be hostile? |
+| [calculators-on-the-fleet](calculators-on-the-fleet.md) | How do workers calculate witnesses, when the tenant chooses the code that they run? |
 | [short-barriers](short-barriers.md) | What does a barrier wait for, and which writes can go side by side? |
 | [idle-cost](idle-cost.md) | What does an idle service ask of S3? |
 | [s3-backoff](s3-backoff.md) | What happens when S3 says to slow down? |
 | [inputs-from-standbys](inputs-from-standbys.md) | How do keys reach workers from an ordinary S3 without crossing the leader's link? |
 | [registration-handover](registration-handover.md) | How does a registration outlast its leader? |
 | [worker-memory](worker-memory.md) | Which chunks does a worker keep when they do not all fit? |
-| [event-driven-scheduler](event-driven-scheduler.md) | What does a scheduler that is driven by events gain, and why is it not in use yet? |
+| [event-driven-scheduler](event-driven-scheduler.md) | What does a scheduler that is driven by events gain? |
+| [rebalancing](rebalancing.md) | Why did one liar more than double a job? |
+| [crews](crews.md) | Should a job under load keep to a small crew of workers? |
+| [cells](cells.md) | How do several leaders share one fleet? |
+| [around-cells](around-cells.md) | How do feeds, backups and checks cover every cell? |
 | [strict-calls](strict-calls.md) | How are unknown parameters, other versions and mistyped key paths refused? |
 
 ## Testing and measuring
@@ -109,6 +120,10 @@ are not kept up to date with the code; [`docs/`](../docs) is. Several cite `scri
 | [reviews](reviews.md) | What did each independent review up to 80150ee find, and what became of it? |
 | [review-known-bugs](review-known-bugs.md) | What did an independent review find in the fixes since 80150ee, and in the tests that changed? |
 | [review-rows-and-inputs](review-rows-and-inputs.md) | What did another find in the quintic layout and the calculators? |
+| [review-stacked-and-registry](review-stacked-and-registry.md) | What did one find in stacked witnesses, the registry and the MSM? |
+| [review-fleet-calculators](review-fleet-calculators.md) | What did one find in the first design for calculators on the fleet? |
+| [review-cells](review-cells.md) | What did one find in cells? |
+| [review-scheduler-and-tests](review-scheduler-and-tests.md) | Which hostile workers beat the event-driven scheduler? |
 | [mutants](mutants.md) | Which changes to the core, the ledger and the verifier does no test notice? |
 | [fault-campaign](fault-campaign.md) | What did checking every promise against a record of calls find? |
 | [campaign-runs](campaign-runs.md) | What did each run of the campaign do, and which planted bugs did it catch? |

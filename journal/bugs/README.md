@@ -39,10 +39,11 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [`configure`, `certify` and `setup` destroyed files in use](commands-overwrite-secrets.md)
 - [After a restore, a convict's claim for its garbage stood](convicts-claim-stands.md)
 - [Copying old evidence stopped collection and backups](copying-evidence-stops-collection.md)
+- [A crash just after a stranger's trial repeated a step](crash-after-a-trial.md)
 - [A crash let a liar go free](crash-frees-a-liar.md)
 - [No check on real processes reached a lie in a large barrier at a crash](crash-test-stored-no-replies.md)
-- [Python returned an empty answer as success](cut-answer.md)
 - [Three more cut answers passed for whole](cut-answer-behind-a-proxy.md)
+- [Python returned an empty answer as success](cut-answer.md)
 - [Damage could pass for an outage](damage-passes-for-an-outage.md)
 - [One damaged entry of a journal could free a liar](damaged-entry-frees-a-liar.md)
 - [One damaged key kept sound evidence out of every backup](damaged-key-costs-evidence.md)
@@ -70,6 +71,7 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [A rehearsal's mark raised a false alarm after a move](false-alarm-after-a-move.md)
 - [A false slice could stand in for another tenant's input](false-slice-shadows-a-key.md)
 - [Any tenant's field work went before every other's MSM](field-work-outranks-other-tenants.md)
+- [A tenant's first unpublished batch could be refused](first-batch-refused.md)
 - [The first tenant to register a file chose its keys for everybody](first-tenant-chooses-the-keys.md)
 - [After a restore, followers missed proofs in silence](followers-after-a-restore.md)
 - [A key with a trapdoor was called Hermez's](forged-key-is-named.md)
@@ -95,7 +97,7 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [Honest work went unpaid as `unchecked`](honest-work-goes-unchecked.md)
 - [A huge deadline wrapped round](huge-deadline-wraps.md)
 - [An interrupted `up` never started again, and left its secrets readable](interrupted-up.md)
-- [A job with a damaged pack stands still in one seed of the simulator](job-stands-still-in-a-seed.md)
+- [A job with a damaged pack stood still beside a worker that sat on its request](job-stands-still-in-a-seed.md)
 - [Junk filled the leader's memory](junk-fills-the-leader.md)
 - [Junk that waited for its replay was lost with its leader](junk-is-lost-with-its-leader.md)
 - [One tenant held up all key generation, and slow bodies held all the threads](key-generation-and-threads-held.md)
@@ -116,12 +118,14 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [A fleet that dialled at once never got in](logins-livelock.md)
 - [A witness that was too long got another refusal by each way of sending it](long-witness-is-too-large.md)
 - [A liar went free if its run's journal was given up](lost-journal-frees-a-liar.md)
+- [A lost cut key came back with another verifying key](lost-key-changes-the-layout.md)
 - [A liar went free if its stored replies were lost](lost-replies-free-a-liar.md)
 - [One damaged blob of a journal dropped a barrier from the receipt](lost-replies-go-unpaid.md)
-- [No claim stands for the accepted work of a run that a restore has lost](lost-run-gives-no-claim.md)
+- [No claim stood for the accepted work of a run that a restore had lost](lost-run-gives-no-claim.md)
 - [A liar in a large run went free if its journal's blobs were lost](lost-signatures-free-a-liar.md)
 - [A backlog of many chunks dropped every worker, and took the core](many-chunks-drop-every-worker.md)
-- [A false opening can cost a full-size job more than a second](marks-slow-blame.md)
+- [Marks filled a small Garage](marks-fill-garage.md)
+- [A false opening could cost a full-size job more than a second](marks-slow-blame.md)
 - [A mended proof was lost again once it was archived](mended-proof-lost-again.md)
 - [A revocation did not reach a container that had the tenants file mounted by itself](mounted-tenants-file.md)
 - [A worker whose record was moved away missed payslips](moved-record-loses-payslips.md)
@@ -216,8 +220,10 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [A revoked token stayed in the file](token-race.md)
 - [A true claim did not stand](true-claim-does-not-stand.md)
 - [Two liars made the leader do most of a proof](two-liars-make-the-leader-prove.md)
-- [A restore revives a cancelled job if both copies of its record are old](two-old-copies-revive-a-job.md)
+- [A restore revived a cancelled job if both copies of its record were old](two-old-copies-revive-a-job.md)
+- [Two tenants could hold all the memory for calculators](two-tenants-hold-calculator-memory.md)
 - [Two tenants together held everybody's key generation and slicing](two-tenants-hold-keygen-and-slicing.md)
+- [A key that nobody mended held up pay, and the archive of verdicts](unmended-key-holds-up-pay.md)
 - [Streams of events that nobody read filled the leader](unread-events-fill-the-leader.md)
 - [`up` and `demo` led on production's stores](up-joins-production.md)
 - [`up` never started again after `token add`](up-loses-its-tokens.md)
