@@ -1,5 +1,6 @@
 //! The commands of `shardproof`, and what `shardproof-lab` shares with them.
 
+mod account;
 mod cell_stores;
 pub mod commands;
 mod config;

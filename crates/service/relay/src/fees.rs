@@ -2,15 +2,17 @@
 
 /// In wei for a unit of gas.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Fees {
-    pub(crate) max: u128,
-    pub(crate) tip: u128,
+pub struct Fees {
+    /// The base fee and the tip together.
+    pub max: u128,
+    /// For the block's builder.
+    pub tip: u128,
 }
 
 impl Fees {
     /// The market's fees or, if that is more, a quarter above the `earlier` offer; never above `cap`.
     /// Nodes replace a transaction only if both of its fees rise by a tenth.
-    pub(crate) fn offer(market: Self, earlier: Option<Self>, cap: u128) -> Self {
+    pub fn offer(market: Self, earlier: Option<Self>, cap: u128) -> Self {
         // At the cap nothing can be replaced, and a tip that went on rising would only be overpaid.
         if let Some(capped) = earlier.filter(|it| it.max == cap) {
             return Self { tip: capped.tip.max(market.tip).min(cap), ..capped };

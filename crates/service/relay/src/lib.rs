@@ -18,6 +18,8 @@ use std::str::FromStr;
 use std::time::Duration;
 
 pub use alloy_primitives::Address;
+pub use chain::connect;
+pub use fees::Fees;
 pub use queue::Refusal;
 pub use relay::{Accepted, relay};
 pub use reqwest::Url;

@@ -52,7 +52,8 @@ impl Signer {
         Ok(Self(Kind::Remote { signer: connect(&url)?, url, account }))
     }
 
-    pub(crate) fn address(&self) -> Address {
+    /// The account that it signs for.
+    pub fn address(&self) -> Address {
         match &self.0 {
             Kind::Local(key) => key.address(),
             Kind::Remote { account, .. } => *account,
@@ -60,7 +61,7 @@ impl Signer {
     }
 
     /// The transaction as a node takes it.
-    pub(crate) async fn sign(&self, mut transaction: TxEip1559) -> Result<Vec<u8>> {
+    pub async fn sign(&self, mut transaction: TxEip1559) -> Result<Vec<u8>> {
         let signature = match &self.0 {
             Kind::Local(key) => key.sign_transaction_sync(&mut transaction)?,
             Kind::Remote { signer, url, account } => {

@@ -1,26 +1,20 @@
-use std::fs;
 use std::num::NonZero;
-use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use clap::ArgGroup;
-use shardproof_relay::{
-    Accepted, Address, CheapGas, Config, Confirmations, Signer, Target, Url, relay,
-};
+use shardproof_relay::{Accepted, Address, CheapGas, Config, Confirmations, Target, Url, relay};
 
+use crate::account::{Account, wei};
 use crate::output::{Outcome, Output};
 use crate::service::Service;
-
-const GWEI: f64 = 1e9;
 
 /// Post a tenant's published proofs to a registry or a rollup contract, in order.
 ///
 /// It keeps no state, so it can be killed at any moment, and several can run at once. It exits with 1
-/// at a batch that the contract will never take.
+/// at a batch that the contract will never take. Nothing but relays may use its account.
 #[derive(clap::Args)]
 #[command(group(ArgGroup::new("target").required(true)))]
-#[command(group(ArgGroup::new("signer").required(true)))]
 pub struct Args {
     /// The address of contracts/Registry.sol, which records any circuit's statements.
     #[arg(long, env = "SHARDPROOF_REGISTRY", group = "target", requires = "verifier")]
@@ -34,27 +28,8 @@ pub struct Args {
     /// An Ethereum node's JSON-RPC endpoint.
     #[arg(long, env = "RPC_URL", hide_env_values = true, default_value = "http://127.0.0.1:8545")]
     rpc_url: Url,
-    /// The key of the account that pays, in hexadecimal. Nothing but relays may use that account.
-    #[arg(long, env = "PRIVATE_KEY", hide_env_values = true, group = "signer")]
-    private_key: Option<String>,
-    /// That key as an encrypted keystore, such as geth or `cast wallet` writes.
-    #[arg(long, value_name = "FILE", group = "signer", requires = "password_file")]
-    keystore: Option<PathBuf>,
-    /// A file whose first line is the keystore's password.
-    #[arg(long, value_name = "FILE", conflicts_with_all = ["private_key", "signer_url"])]
-    password_file: Option<PathBuf>,
-    /// A JSON-RPC endpoint that keeps that key, and answers eth_signTransaction.
-    #[arg(
-        long,
-        env = "SIGNER_URL",
-        hide_env_values = true,
-        group = "signer",
-        requires = "account"
-    )]
-    signer_url: Option<Url>,
-    /// The account that the endpoint signs for.
-    #[arg(long, conflicts_with_all = ["private_key", "keystore"])]
-    account: Option<Address>,
+    #[command(flatten)]
+    account: Account,
     /// A batch is accepted once it is in so many blocks, its own included, or once it is `finalized`.
     #[arg(long, default_value = "12")]
     confirmations: Confirmations,
@@ -86,21 +61,6 @@ pub struct Args {
     service: Service,
 }
 
-impl Args {
-    fn signer(&self) -> Result<Signer> {
-        if let Some((keystore, file)) = self.keystore.as_ref().zip(self.password_file.as_ref()) {
-            let password = fs::read_to_string(file)
-                .with_context(|| format!("cannot read {}", file.display()))?;
-            return Signer::from_keystore(keystore, password.lines().next().unwrap_or_default());
-        }
-        if let Some((url, account)) = self.signer_url.clone().zip(self.account) {
-            return Signer::remote(url, account);
-        }
-        // Not parsed with the other options, since their errors repeat the value.
-        Signer::from_key(self.private_key.as_deref().expect("one signer is required"))
-    }
-}
-
 pub fn run(args: Args, output: Output) -> Result<Outcome> {
     ensure!(
         args.rollup.is_none() || args.from.is_some() == args.at.is_some(),
@@ -108,7 +68,7 @@ pub fn run(args: Args, output: Output) -> Result<Outcome> {
     );
     let cheap_gas = |(base_fee, wait)| CheapGas { base_fee, max_wait: Duration::from_secs(wait) };
     let config = Config {
-        signer: args.signer()?,
+        signer: args.account.signer()?,
         rpc_url: args.rpc_url,
         target: match args.registry {
             Some(registry) => Target::Registry(registry, args.verifier),
@@ -147,10 +107,4 @@ pub fn run(args: Args, output: Output) -> Result<Outcome> {
         }
     };
     output.no(&refusal, format!("{refusal}. {remedy}"))
-}
-
-/// Reads a price in gwei, and gives it in wei.
-fn wei(gwei: &str) -> Result<u128, &'static str> {
-    let gwei = gwei.parse::<f64>().ok().filter(|gwei| *gwei >= 0.0);
-    gwei.map(|gwei| (gwei * GWEI) as u128).ok_or("give a number of gwei, such as 0.5")
 }
