@@ -9,7 +9,7 @@ use bytes::Bytes;
 use shardproof_circuit::Digest;
 use shardproof_prover::{Answer, Input, Inputs, Place, Scheme};
 
-use crate::{Address, Evidence, JobName, Request, Testimony, Workbench, WrongInput};
+use crate::{Address, Evidence, JobName, Request, Signature, Testimony, Workbench, WrongInput};
 
 /// Replays requests for one chunk.
 pub struct Judge {
@@ -46,6 +46,9 @@ pub struct Verdict {
     chunk: u32,
     step: &'static str,
     request: Digest,
+    lie: Digest,
+    signature: Signature,
+    truth: Digest,
 }
 
 impl Judge {
@@ -104,7 +107,8 @@ impl Judge {
         if !reply.is_signed() {
             return Err(Mistrial::Unsigned);
         }
-        if Digest::of(&self.truth(request)?.to_bytes()) == reply.answer.digest() {
+        let (lie, truth) = (reply.answer.digest(), Digest::of(&self.truth(request)?.to_bytes()));
+        if lie == truth {
             return Ok(None);
         }
         let verdict = Verdict {
@@ -113,6 +117,9 @@ impl Judge {
             chunk: request.place.chunk,
             step: request.query.name(),
             request: reply.request,
+            lie,
+            signature: reply.signature,
+            truth,
         };
         let evidence = Evidence {
             request: request.clone(),
@@ -139,6 +146,21 @@ impl Verdict {
     /// The digest of the request that it answered falsely.
     pub fn request(&self) -> Digest {
         self.request
+    }
+
+    /// The digest of its answer.
+    pub fn lie(&self) -> Digest {
+        self.lie
+    }
+
+    /// The liar's, over the request and that answer.
+    pub fn signature(&self) -> Signature {
+        self.signature
+    }
+
+    /// The digest of the true answer.
+    pub fn truth(&self) -> Digest {
+        self.truth
     }
 
     /// The chunk of that request.
