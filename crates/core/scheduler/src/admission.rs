@@ -17,7 +17,7 @@ use crate::{
     runs::Run,
     tuning::{
         CHUNKS_A_TENANT, CHUNKS_A_WORKER, EARLY_RUNS, HIGH_WATER, IDLE_SHARE, LOW_WATER, MISS,
-        MOST_CHUNKS, RUNS_A_TENANT,
+        MOST_CHUNKS, ROWS_A_THREAD, RUNS_A_TENANT,
     },
 };
 
@@ -208,7 +208,7 @@ impl Scheduler {
     fn has_room_for(&self, &Head { kind, place: (_, id) }: &Head) -> bool {
         let turn = self.runs[&id].turn.end;
         let (books, census) = (&self.admission, &self.fleet.census);
-        let Capacity { speed, rows } = census.capacity(self.runs[&id].homes.len());
+        let Capacity { speed, threads } = census.capacity(self.runs[&id].homes.len());
         // Those who were let in ahead of their turn do not take its place.
         let mut ahead = books.total;
         let later = books.admitted.iter().rev().take_while(|((other, _), _)| *other > turn);
@@ -224,6 +224,7 @@ impl Scheduler {
         let most_chunks = MOST_CHUNKS.min(CHUNKS_A_WORKER * census.pool_size(0));
         let is_full =
             books.total.jobs >= RUNS_A_TENANT && (is_behind || books.total.chunks >= most_chunks);
-        !is_full && (ahead.rows < rows || ahead.jobs < 2) && is_within(LOW_WATER + books.tide.0)
+        let has_memory = ahead.rows < threads * ROWS_A_THREAD || ahead.jobs < 2;
+        !is_full && has_memory && is_within(LOW_WATER + books.tide.0)
     }
 }

@@ -11,7 +11,7 @@ use crate::{
     Scheduler, Time,
     fleet::Fleet,
     table::shuffled,
-    tuning::{CENSUS_PERIOD_FOR_EACH, RETENTION, ROWS_A_THREAD, SMALL_POOL, VISIT_PERIOD},
+    tuning::{CENSUS_PERIOD_FOR_EACH, RETENTION, SMALL_POOL, VISIT_PERIOD},
     worker::Worker,
 };
 
@@ -25,6 +25,8 @@ pub struct Census {
     pub seniority: u64,
     /// The share of the workers who have nothing to compute.
     pub idle_share: f64,
+    /// Those of the median worker.
+    pub usual_threads: u64,
     /// Whether workers have joined since.
     pub has_missed_some: bool,
     pub next: Time,
@@ -35,8 +37,7 @@ pub struct Census {
 pub struct Capacity {
     /// In usual workers.
     pub speed: f64,
-    /// How many rows' state there is memory for.
-    pub rows: u64,
+    pub threads: u64,
 }
 
 impl Census {
@@ -97,7 +98,8 @@ impl Scheduler {
             if !worker.owed.is_empty() {
                 worker.waiting_since = now;
             }
-            if worker.is_usable(fleet.holds_strangers) && worker.is_heard(now) == is_any_heard {
+            let stays = worker.is_usable(fleet.holds_strangers) && !worker.is_leaving;
+            if stays && worker.is_heard(now) == is_any_heard {
                 let since = worker.proven_since.unwrap_or(worker.waiting_since);
                 order.push((!worker.is_proven(), since, *address, at));
             }
@@ -111,14 +113,18 @@ impl Scheduler {
         census.pool.clear();
         census.has_missed_some = false;
         let counted = if census.proven > 0 { census.proven } else { order.len() };
-        let (mut sum, mut idle) = (Capacity::default(), 0);
+        let (mut sum, mut idle, mut threads) = (Capacity::default(), 0, Vec::new());
         for (place, (_, _, address, at)) in order.into_iter().enumerate() {
             let worker = &mut fleet.workers[at];
             worker.place = Some(place);
             sum.speed += 1.0 / worker.slowness(self.busy);
-            sum.rows += ROWS_A_THREAD * u64::from(worker.threads);
+            sum.threads += u64::from(worker.threads);
+            threads.extend((place < counted).then_some(worker.threads));
             idle += usize::from(place < counted && worker.has_run_dry(now));
             census.pool.push((address, sum));
+        }
+        if counted > 0 {
+            census.usual_threads = (*threads.select_nth_unstable((counted - 1) / 2).1).into();
         }
         census.idle_share = idle as f64 / counted.max(1) as f64;
         census.next = now + VISIT_PERIOD.max(fleet.workers.len() as Time * CENSUS_PERIOD_FOR_EACH);

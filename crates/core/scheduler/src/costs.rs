@@ -12,7 +12,7 @@ use crate::{
     fleet::Fleet,
     runs::Run,
     table::Table,
-    tuning::{JITTER, REBUILDING, USUAL_LINK},
+    tuning::{HALVING_TRIP, JITTER, REBUILDING, USUAL_LINK},
     worker::{Owed, Worker},
 };
 
@@ -85,6 +85,17 @@ impl Scheduler {
     /// No deadline allows for a worse round trip or link than the operator accepts.
     pub(crate) fn round_trip(&self, worker: &Worker) -> Time {
         worker.measured.round_trip().unwrap_or(Time::MAX).min(self.tuning.acceptable.round_trip)
+    }
+
+    /// How much less a worker is worth for its round trip: 1 next door, and 2 at [`HALVING_TRIP`].
+    pub(crate) fn distance(&self, worker: &Worker) -> f64 {
+        1.0 + self.round_trip(worker) as f64 / HALVING_TRIP as f64
+    }
+
+    /// The usual time of a step, if any run of the cut has timed it. A run that waits may not know.
+    pub(crate) fn measured(&self, run: &Run, barrier: usize) -> Option<Time> {
+        let votes = &self.cuts[&run.workload.keys.cut].votes;
+        votes.get(&(barrier, run.workload.steps[barrier].estimate))?.median
     }
 
     pub(crate) fn download(&self, worker: &Worker, bytes: u64) -> Time {

@@ -18,8 +18,7 @@ use crate::{
     costs::Votes,
     table::Table,
     tuning::{
-        CUTS, DOWNLOADS, HALVING_TRIP, LULL, ORDER_BYTES, ORDER_TIMEOUT, PREFETCH_PERIOD,
-        RETENTION, SMALL_POOL,
+        CUTS, DOWNLOADS, LULL, ORDER_BYTES, ORDER_TIMEOUT, PREFETCH_PERIOD, RETENTION, SMALL_POOL,
     },
     worker::{Owed, Worker},
 };
@@ -163,8 +162,7 @@ impl Scheduler {
         let pool = self.fleet.in_pool(chunks, drawn);
         let chunk_bytes = cut.keys.chunks[0].iter().map(|key| key.bytes).sum::<u64>().max(1);
         let worth = |worker: &Worker| {
-            let distance = 1.0 + self.round_trip(worker) as f64 / HALVING_TRIP as f64;
-            (1e6 / worker.slowness(self.busy) / distance) as usize + 1
+            (1e6 / worker.slowness(self.busy) / self.distance(worker)) as usize + 1
         };
         let all: usize = pool.iter().map(|(_, worker)| worth(worker)).sum();
         let mut wanting = Vec::new();

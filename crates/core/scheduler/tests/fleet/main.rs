@@ -3,6 +3,7 @@
 mod backstop;
 mod hostile;
 mod load;
+mod outlook;
 mod placement;
 mod queue;
 mod rig;
