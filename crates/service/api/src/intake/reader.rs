@@ -4,9 +4,10 @@ use std::path::Path;
 
 use shardproof_circuit::{Circuit, Conversion, Digest, Error, R1csChoice, R1csLayout};
 use shardproof_coordinator::records::Cut;
-use shardproof_protocol::api::{ApiError, ErrorCode};
+use shardproof_protocol::api::{ApiError, CircuitInfo, ErrorCode};
 use shardproof_prover::{Appetite, ChunksMade, Setup, log_rows};
 
+use super::bad_request;
 use super::keygen::{Budget, Revoked};
 use super::registrar::{cores, refusal};
 
@@ -21,6 +22,7 @@ pub struct Reader<'a> {
     pub setup: &'a Setup,
     /// The most that a batch will have.
     pub witnesses: usize,
+    pub max_public_inputs: u32,
 }
 
 impl Reader<'_> {
@@ -29,10 +31,28 @@ impl Reader<'_> {
         let price = self.budget.run(0, 1, self.revoked, || Circuit::opening_bytes(path, MAX_TERMS));
         let (bytes, path) = (price.await?.map_err(refusal)?, self.path.to_owned());
         let open = move || Circuit::open_with(path, Conversion { most_rows, ..choice.into() });
-        self.budget
-            .run(bytes, cores().min(Conversion::PRICED_THREADS), self.revoked, open)
-            .await?
-            .map_err(refusal)
+        let threads = cores().min(Conversion::PRICED_THREADS);
+        let circuit =
+            self.budget.run(bytes, threads, self.revoked, open).await?.map_err(refusal)?;
+        self.check_public_inputs(&circuit).and(Ok(circuit))
+    }
+
+    fn check_public_inputs(&self, circuit: &Circuit) -> Result<(), ApiError> {
+        let (public, most) = (circuit.public_inputs(), self.max_public_inputs);
+        if public > most {
+            return Err(bad_request(format!(
+                "the circuit has {public} public inputs, and --max-public-inputs is {most}: \
+                 make their hash public instead"
+            )));
+        }
+        let (witnesses, room) = (self.witnesses, CircuitInfo::room_for_witnesses(public as usize));
+        if witnesses > room {
+            return Err(bad_request(format!(
+                "with {public} public inputs each, a batch has at most {room} witnesses, and not \
+                 {witnesses}: ask for fewer, or make a hash of the inputs public instead"
+            )));
+        }
+        Ok(())
     }
 
     /// With the logarithm of the slots that a new key gets.

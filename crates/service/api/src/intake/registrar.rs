@@ -332,8 +332,9 @@ impl Registrar {
         spool: &Arc<Spool>,
         setup: &Setup,
     ) -> Result<(Circuit, u8), ApiError> {
-        let witnesses = wishes.witnesses();
-        let reader = Reader { budget: &self.budget, revoked, path: spool.path(), setup, witnesses };
+        let (budget, path, witnesses) = (&self.budget, spool.path(), wishes.witnesses());
+        let max_public_inputs = self.max_public_inputs;
+        let reader = Reader { budget, revoked, path, setup, witnesses, max_public_inputs };
         let settled = settled_layout(leader, &self.setups, tenant, wishes.root(*file), *id).await?;
         let (circuit, log_slots) = match settled {
             Settled::Nothing => reader.anew(R1csChoice::default()).await?,
@@ -345,20 +346,6 @@ impl Registrar {
         };
         // From here on `circuit` checks each block that it reads, against digests in memory.
         spool.check().await?;
-        let (public, most) = (circuit.public_inputs(), self.max_public_inputs);
-        if public > most {
-            return Err(bad_request(format!(
-                "the circuit has {public} public inputs, and --max-public-inputs is {most}: \
-                 make their hash public instead"
-            )));
-        }
-        let room = CircuitInfo::room_for_witnesses(public as usize);
-        if witnesses > room {
-            return Err(bad_request(format!(
-                "with {public} public inputs each, a batch has at most {room} witnesses, and not \
-                 {witnesses}: ask for fewer, or make a hash of the inputs public instead"
-            )));
-        }
         Ok((circuit, log_slots))
     }
 
