@@ -58,7 +58,10 @@ pub(super) fn prepare(
     let (circuit, gates) = match format {
         Format::Source => (whole, count * gates_each),
         Format::Converted => {
-            let converted = Circuit::open(&whole)?;
+            let converted = Circuit::open_with(
+                &whole,
+                if options.row_by_row { counted } else { <_>::default() },
+            )?;
             fs::remove_file(whole)?;
             converted.write_to(&circuit)?;
             (circuit, converted.gates().max(count * gates_each))

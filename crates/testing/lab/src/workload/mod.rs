@@ -34,6 +34,11 @@ pub struct Options {
     /// How many witnesses a batch has. The circuit has that share of the gates. With --scheme powers they are stacked.
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=4096))]
     pub witnesses: u16,
+    // It shows what the service gains apart from fewer rows. Off, since a job then takes about four
+    // times the CPU. Turn it on to compare with runs from before that layout: journal/the-target.md.
+    /// Do not use the quintic layout for a circom kind.
+    #[arg(long, conflicts_with_all = ["circuit", "binaries"])]
+    row_by_row: bool,
     /// Where compiled circom circuits are kept [default: circuits/compiled in the source tree].
     #[arg(long, env = "SHARDPROOF_COMPILED")]
     compiled: Option<PathBuf>,
