@@ -2,6 +2,7 @@
 
 mod bench;
 mod blame;
+mod coherent_lies;
 mod crashes;
 mod doubts;
 mod drawn_lies;

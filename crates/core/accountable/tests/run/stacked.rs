@@ -19,7 +19,7 @@ fn stack() -> (Fixture, Bench) {
 }
 
 /// The gate keeps its value, so the chunk's sum-check holds.
-fn falsify_selectors(rows: &mut [Fr]) {
+pub fn falsify_selectors(rows: &mut [Fr]) {
     let first_wire = rows[11];
     rows[0] += Fr::from(1);
     rows[4] -= first_wire;
