@@ -671,6 +671,7 @@ class Record:
             ),
             "proofs verified": len(self.to_verify),
             "of over three witnesses": sum(self.statements[key[0]]["witnesses"] > 3 for key in self.to_verify),
+            "of over 255": sum(self.statements[key[0]]["witnesses"] > 255 for key in self.to_verify),
             "retirements": sum(c["op"] == "retire" and c["status"] == 200 for c in calls),
             "by the second verifier": self.second.count("accepted"),
             "verdicts": len(self.verdicts),

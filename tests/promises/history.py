@@ -443,7 +443,7 @@ class History(View):
                     ("used", "used_hedge", "redone")
                     if behaviour == "garbage"
                     else ("used", "used_hedge")
-                    if receipt["proved"] and "lie:" in behaviour
+                    if receipt["proved"] and re.search("lie:|false-selectors", behaviour)
                     else ()
                 )
                 if any(

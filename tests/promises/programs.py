@@ -22,8 +22,8 @@ def blake3(data):
 
 def statement_digest(circuit, witnesses, public):
     """As docs/service.md defines it."""
-    head = b"shardproof statement 1" if witnesses == 1 else b"shardproof statement n"
-    count = b"" if witnesses == 1 else bytes([witnesses])
+    letter, width = (b"1", 0) if witnesses == 1 else (b"n", 1) if witnesses < 256 else (b"w", 2)
+    head, count = b"shardproof statement " + letter, witnesses.to_bytes(width, "big") if width else b""
     return blake3(head + bytes.fromhex(circuit) + count + b"".join(int(x).to_bytes(32, "big") for x in public))
 
 
