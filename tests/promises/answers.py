@@ -2,8 +2,11 @@
 
 import collections
 
+from programs import owner_of
+
 NEVER = float("inf")
-RANK = {"missing": 0, "queued": 0, "proving": 0, "failed": 1, "proved": 1, "published": 2, "skipped": 2}
+FINAL = ("published", "skipped", "spanned")
+RANK = {"missing": 0, "queued": 0, "proving": 0, "failed": 1, "proved": 1, **dict.fromkeys(FINAL, 2)}
 LIVE, WRITES = ("queued", "proving"), ("submit", "open", "cancel", "retry", "skip")
 STATUS = {
     "bad_request": 400,
@@ -111,7 +114,7 @@ class View:
         self.seen[line["who"], batch].append(Seen(line["t0"], line["t1"], line["n"], job["tries"], state, job))
         if state == "published":
             self.bound(line, batch + 1, NEVER, f"batch {batch} is published")
-        elif state != "skipped":
+        elif state not in FINAL:
             self.bound(line, 0, batch, f"batch {batch} is {state}")
         if state == "proved":
             held = (job["waiting"] or {}).get("batch")
@@ -168,7 +171,7 @@ class View:
             self.bound(call, frontier, frontier, f"next_batch is {frontier}")
             for job in reply["jobs"]:
                 self.job(call, job)
-                if job["state"] != "skipped" and (job["state"] == "published") != (job["batch"] < frontier):
+                if job["state"] not in FINAL[1:] and (job["state"] == "published") != (job["batch"] < frontier):
                     self.fail(
                         "P24", f"{who}/{job['batch']} is {job['state']} in a list whose next_batch is {frontier}", call
                     )
@@ -195,7 +198,7 @@ class View:
                 )
                 if numbers != list(range(start, start + len(numbers))):
                     self.fail("P39" if op == "verdicts" else "P48", f"a page of {op} from {start} has {numbers}", call)
-            elif any(entry["tenant"] != who for entry in reply):
+            elif any(owner_of(entry["tenant"]) != who for entry in reply):
                 self.fail("P35", f"{who} was shown another tenant's verdict", call)
 
     # Checks that need only two answers. They also judge whether anything was lost across a rollback.
@@ -208,7 +211,7 @@ class View:
                     "P7"
                     if b.state == "missing"
                     else "P10"
-                    if a.state in ("proved", "published", "skipped") and version(b) != (a.tries, 1)
+                    if a.state in ("proved", *FINAL) and version(b) != (a.tries, 1)
                     else "P9"
                 )
                 if promise not in told:
@@ -225,7 +228,10 @@ class View:
                     f"{name} was both proved and skipped",
                     *sorted([skipped.n, proved.n if proved else self.proofs[tenant, batch][0][0]["n"]]),
                 )
-            for final in filter(None, (proved, skipped)):
+            spanned = next((each for each in jobs if each.state == "spanned"), None)
+            if spanned and (other := proved or skipped):
+                self.fail("P10", f"{name} was both spanned and {other.state}", spanned, other)
+            for final in filter(None, (proved, skipped, spanned)):
                 if later := next((each for each in jobs if each.tries > final.tries), None):
                     self.fail(
                         "P10",

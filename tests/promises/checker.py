@@ -17,6 +17,7 @@ from datetime import datetime
 from pathlib import Path
 
 from answers import (
+    FINAL,
     LIVE,
     NEVER,
     RANK,
@@ -33,9 +34,10 @@ from answers import (
     shrank,
     version,
 )
+from covering import judge_spans
 from history import History
 from pace import Pace
-from programs import SLOT_S, blake3, second_verifier, tool
+from programs import SLOT_S, SPANS, blake3, owner_of, second_verifier, tool
 
 AFTERMATH_S = 15
 VERDICTS_A_PAGE = 1000
@@ -87,7 +89,7 @@ class Record:
             self.writes[call["who"], call["batch"]].append(call)
             if "statement" in call:
                 self.sent[call["statement"]].append(call)
-        self.cells, self.homes = range(self.run.get("cells", 1)), {}
+        self.cells, self.homes, self.long_spans = range(self.run.get("cells", 1)), {}, set()
         self.retires, self.registrations = group(), group()
         for call in calls:
             if call["op"] == "retire":
@@ -96,7 +98,8 @@ class Record:
                 self.registrations[call["who"], call["key"]].append(call)
             elif call["op"] == "receipts" and call["status"] == 200 and len(self.cells) > 1:
                 for entry in call["reply"]:
-                    self.homes[json.loads(self.blob(entry["blob"]))["receipt"]["receipt"]["tenant"]] = call["cell"]
+                    tenant = json.loads(self.blob(entry["blob"]))["receipt"]["receipt"]["tenant"]
+                    self.homes[owner_of(tenant)] = call["cell"]
         self.is_whole = any(line["why"] == "at the end" and line["whole"] for line in self.of["sweep"])
         self.cuts = sorted(
             (line | {"at": line["t1"]} for line in self.of["rollback"] + self.of["restore"]), key=lambda cut: cut["at"]
@@ -150,7 +153,7 @@ class Record:
 
     def home(self, tenant):
         """Its cell, or None if no receipt shows that."""
-        return self.homes.get(tenant) if len(self.cells) > 1 else 0
+        return self.homes.get(owner_of(tenant)) if len(self.cells) > 1 else 0
 
     def feeds(self):
         return [feed_of(kind, cell) for kind in ("receipts", "verdicts") for cell in self.cells]
@@ -285,6 +288,7 @@ class Record:
             earlier, view = view, History(self, history := history + own)
             view.until = until
             view.pairs(), view.runs(era), view.writes(), view.results(), view.uploads(era), view.feeds(era)
+            judge_spans(view, self.is_whole and era == len(self.cuts))
             broken += view.broken
             if era:
                 broken += self.across(cut, spanning, earlier, view)
@@ -295,6 +299,7 @@ class Record:
             self.challenges(whole),
             self.calls(whole, eras),
             self.nodes(whole),
+            self.commands(whole),
             self.staged(whole),
         )
         self.figures = Pace(self, whole).judge()
@@ -365,6 +370,8 @@ class Record:
                 continue
             jobs = {(job["tenant"], job["batch"]): job for job in json.loads(self.blob(drill["jobs"]))}
             for (tenant, batch), seen in self.view.seen.items():
+                if tenant.endswith(SPANS):
+                    continue
                 job, known = (
                     jobs.get((tenant, batch)),
                     max((each for each in seen if each.job and each.t1 < drill["keeps"]), key=version, default=None),
@@ -521,7 +528,7 @@ class Record:
                 view.fail("P59", f"{a.what} was at revision {a.low}, and later {b.what} at {b.low}", a, b)
         followers = group()
         for event in self.of["event"]:
-            if event["job"]["state"] in ("published", "skipped"):
+            if event["job"]["state"] in FINAL:
                 followers[event["follower"]].append(event)
         for events in followers.values():
             events = [event for event in events if self.era_of(event) == self.era_of(events[0]) is not None]
@@ -626,6 +633,21 @@ class Record:
             ):
                 view.fail("P47", f"{worker['node']} is not connected at the end", worker, last)
 
+    def commands(self, view):
+        for line in (line for line in self.of["span-exit"] if "spans go on" in line["said"] and not self.cuts):
+            view.fail("P102", f"`span` exited with {line['code']}: {line['said'][-300:]}", line)
+        for call in (call for call in self.of["call"] if call["op"] == "drain" and call["status"] == 200):
+            end = call["t0"] + call["seconds"]
+            if self.calm(call["t0"], end) < call["seconds"] - 0.001:  # A new leader forgets a drain.
+                continue
+            for event in self.logs.get(call["worker"], ()):
+                sent = self.writes.get((event["tenant"], event["batch"]), [None])[0]
+                if event["event"] == "seen" and event["at_ms"] < 1000 * end and sent and sent["t0"] > call["t1"]:
+                    view.fail(
+                        "P104", f"{call['worker'][:10]} was drained, and got work for {event['tenant']}", call, sent
+                    )
+                    break
+
     def totals(self):
         calls, seen = self.of["call"], self.view.seen
         jobs = {
@@ -639,7 +661,7 @@ class Record:
             for _, end in {
                 (s.tries, s.job["failure"]["code"] if s.job["failure"] else s.state)
                 for s in each
-                if s.state in ("failed", "published", "skipped")
+                if s.state in ("failed", *FINAL)
             }
         )
         healed = self.of["healed"][0]["t0"] if self.of["healed"] else NEVER
@@ -672,6 +694,8 @@ class Record:
             "proofs verified": len(self.to_verify),
             "of over three witnesses": sum(self.statements[key[0]]["witnesses"] > 3 for key in self.to_verify),
             "of over 255": sum(self.statements[key[0]]["witnesses"] > 255 for key in self.to_verify),
+            "spans of several batches": len(self.long_spans),
+            "machines rented": sum(line["role"] == "rented" for line in self.of["worker"]),
             "retirements": sum(c["op"] == "retire" and c["status"] == 200 for c in calls),
             "by the second verifier": self.second.count("accepted"),
             "verdicts": len(self.verdicts),

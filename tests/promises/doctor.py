@@ -13,6 +13,7 @@ import sys
 
 from answers import LIVE, job_of
 from checker import Record
+from programs import SPANS
 from slowdowns import SLOWDOWNS
 
 
@@ -317,6 +318,31 @@ def after_retirement(**answer):
     return change
 
 
+def span_of_others(change):
+    """Changes the public inputs of a span of several witnesses, wherever it was read."""
+
+    def doctor(r):
+        reads = calls(r, "proof", lambda c: c["who"].endswith(SPANS))
+        proofs = [c["reply"] for c in reads] + [
+            proof for c in calls(r, "proofs", lambda c: c["who"].endswith(SPANS)) for proof in c["reply"]["proofs"]
+        ]
+        chosen = next(proof["proof"] for proof in proofs if proof["witnesses"] > 1)
+        for proof in (proof for proof in proofs if proof["proof"] == chosen):
+            proof["public"] = change(proof["public"], len(proof["public"]) // proof["witnesses"])
+
+    return doctor
+
+
+def work_while_drained(r):
+    r.index()
+    call = simple(r)
+    worker = next(worker for worker, log in r.logs.items() if any(e["event"] == "seen" for e in log))
+    request = next(e for e in r.logs[worker] if e["event"] == "seen")
+    r.lines = [each for each in r.lines if each["kind"] != "fault"]
+    add(r, calls(r, "drain")[0], at=call["t0"] - 1, worker=worker)
+    r.logs[worker].append(request | {"tenant": call["who"], "batch": call["batch"], "at_ms": call["t1"] * 1000})
+
+
 def old_history(r):
     call = calls(r, "receipts", lambda c: c["reply"])[-1]
     value = json.loads(r.blob(call["reply"][-1]["blob"]))
@@ -474,6 +500,13 @@ WITH_CELLS = {
     "P96": second_cell,
     "P97": convict_elsewhere,
 }
+WITH_SPANS = {
+    "P101 by a swap": span_of_others(lambda public, each: public[each:] + public[:each]),
+    "P101 by a repeat": span_of_others(lambda public, each: public[:each] + public[:-each]),
+    "P102": lambda r: add(r, {"kind": "span-exit", "code": 2, "said": "spans go on"}),
+    "P103": lambda r: [job.update(span=job["span"] + 1) for job in jobs(r) if job["state"] == "spanned"],
+}
+WITH_DRAINS = {"P104": work_while_drained}
 # These break no promise, and once got an alarm.
 HARMLESS = {"P44 with a verdict that was destroyed unread": challenge_before_a_disaster()}
 
@@ -483,7 +516,9 @@ def main():
     original.sample = 0
     frozen, missed = pickle.dumps((original.lines, original.logs)), 0
     before = {(each.promise, each.what) for each in original.check()}
-    for promise, change in (DOCTORS | (WITH_CELLS if len(original.cells) > 1 else {}) | HARMLESS).items():
+    more = (WITH_CELLS if len(original.cells) > 1 else {}) | (WITH_SPANS if original.run.get("spanning") else {})
+    more |= WITH_DRAINS if calls(original, "drain") else {}
+    for promise, change in (DOCTORS | more | HARMLESS).items():
         if sys.argv[2:] and promise.split()[0] not in sys.argv[2:]:
             continue
         record = copy.copy(original)

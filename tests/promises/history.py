@@ -18,7 +18,7 @@ from answers import (
     job_of,
     version,
 )
-from programs import tool
+from programs import SPANS, owner_of, tool
 
 
 class History(View):
@@ -41,7 +41,7 @@ class History(View):
         for (tenant, batch), seen in self.seen.items():
             answered = answers[record.home(tenant)]
             name, jobs = f"{tenant}/{batch}", [each for each in seen if each.job]
-            if not jobs:
+            if not jobs or tenant.endswith(SPANS):  # Calls of `shardproof span` start those.
                 continue
             doubt = lambda call: is_in_doubt(call) or call["n"] not in kept
             calls = [call for call in record.writes.get((tenant, batch), []) if is_in_doubt(call) or job_of(call)]
@@ -189,7 +189,7 @@ class History(View):
                     self.fail("P3", f"{name} was acknowledged with another statement", call)
                 if (
                     call["quality"] == "truncated"
-                    and job["state"] not in ("proved", "published")
+                    and job["state"] not in ("proved", "published", "spanned")
                     and not any(
                         other["quality"] != "truncated"
                         for other in record.writes[call["who"], call["batch"]]
@@ -241,9 +241,9 @@ class History(View):
             if code == "conflict" and before and after and version(before) == version(after):
                 state, is_rival = after.state, after.job and after.job["statement"] != call.get("statement")
                 is_true = state == "skipped" or {
-                    "cancel": state in ("proved", "published"),
+                    "cancel": state in ("proved", "published", "spanned"),
                     "skip": state not in ("missing", "failed"),
-                    "retry": state == "published"
+                    "retry": state in ("published", "spanned")
                     or state == "failed"
                     and after.job["failure"]["code"] in ("unsatisfied_witness", "malformed_witness"),
                 }.get(op, is_rival and state != "failed")
@@ -259,7 +259,7 @@ class History(View):
                 reached = max((bound.low for bound in self.frontier[call["who"]] if bound.t1 < call["t0"]), default=0)
                 if call["reply"].get("retry_after_ms") is None or call["batch"] <= reached:
                     self.fail("P22", f"{op} of {name} got {call['reply']} with the frontier at {reached}", call)
-        for tenant, bounds in self.frontier.items():
+        for tenant, bounds in (each for each in self.frontier.items() if not each[0].endswith(SPANS)):
             sent, latest = [], 0  # When the last of the batches up to each was first written to.
             for batch in range(max(bound.low for bound in bounds)):
                 sent.append(latest := max(latest, record.writes.get((tenant, batch), [{"t0": NEVER}])[0]["t0"]))
@@ -269,13 +269,18 @@ class History(View):
     def results(self):
         record = self.record
         for (tenant, batch), seen in self.seen.items():
-            proved = next((each for each in seen if each.state in ("proved", "published")), None)
-            if proved and not any(
-                call["who"] == tenant and call["t0"] < proved.t1 and call["quality"] == "good"
-                for call in record.sent.get(proved.job["statement"], ())
+            proved = next((each for each in seen if each.state in ("proved", "published", "spanned")), None)
+            is_span = tenant.endswith(SPANS)  # covering.py judges its statement.
+            if (
+                proved
+                and not is_span
+                and not any(
+                    call["who"] == tenant and call["t0"] < proved.t1 and call["quality"] == "good"
+                    for call in record.sent.get(proved.job["statement"], ())
+                )
             ):
                 self.fail("P4", f"{tenant}/{batch} is proved, and no true witness was sent", proved)
-            for line, proof in self.proofs.get((tenant, batch), ()):
+            for line, proof in () if is_span else self.proofs.get((tenant, batch), ()):
                 sent = [call["statement"] for call in record.writes.get((tenant, batch), ()) if "statement" in call]
                 expected = [
                     record.statements[digest] for digest in sent if not proved or digest == proved.job["statement"]
@@ -354,7 +359,7 @@ class History(View):
             numbers = [entry["number"] for entry in call["reply"]]
             for (_, number), (known, verdict) in verdicts.items():
                 if (
-                    verdict["tenant"] == call["who"]
+                    owner_of(verdict["tenant"]) == call["who"]
                     and known["t1"] < call["t0"]
                     and number not in numbers
                     and (len(numbers) < 50 or number < numbers[-1])
@@ -380,7 +385,7 @@ class History(View):
         homes = {}
         for (cell, number), (call, entry) in [*verdicts.items(), *receipts.items()]:
             entry = entry.get("receipt", entry)
-            home, known = homes.setdefault(entry["tenant"], (cell, call))
+            home, known = homes.setdefault(owner_of(entry["tenant"]), (cell, call))
             if not home == cell == entry.get("cell", 0):
                 self.fail(
                     "P96", f"{entry['tenant']} is of cell {home}, and has entry {number} of cell {cell}", known, call
@@ -488,6 +493,10 @@ class History(View):
         ended, straddling = group(), set()
         for (tenant, batch), seen in self.seen.items():
             job = next((each for each in seen if each.state == "published"), None)
+            if job and tenant.endswith(SPANS):  # A span of one batch takes that batch's proof, and has no work.
+                if is_last and record.is_whole and not era and len(proved[tenant, batch]) != bool(job.job["attempts"]):
+                    self.fail("P50", f"{tenant}/{batch} has {len(proved[tenant, batch])} proved receipts", job)
+                continue
             if not job or record.writes.get((tenant, batch), [{"t0": 0}])[0]["t0"] < since:
                 # A twin needs no receipt of its own. Only a restore gives the later receipts a new history.
                 is_rollback = era and record.cuts[era - 1]["kind"] == "rollback"

@@ -14,6 +14,16 @@ BIN = Path(os.environ.get("SHARDPROOF_BIN", ROOT / "target/release")).resolve()
 SHARDPROOF, LAB = str(BIN / "shardproof"), str(BIN / "shardproof-lab")
 DEPLOY = BIN if (BIN / "etcd-member").exists() else ROOT / "deploy"  # A bundle has its own scripts.
 SLOT_S = 90  # What a rollup has for a proof.
+SPANS = ".spans"  # After a tenant's name, the tenant of its spans.
+
+
+def owner_of(tenant):
+    return tenant.removesuffix(SPANS)
+
+
+def has_command(name):
+    """The check also runs on earlier commits."""
+    return not subprocess.run([SHARDPROOF, name, "--help"], capture_output=True).returncode
 
 
 def blake3(data):

@@ -1,0 +1,63 @@
+"""Tenants whose batches are proved again as spans. `shardproof span` runs for each, and is killed again and again.
+
+A tenant's spans are read as the batches of a tenant NAME.spans, so the promises about jobs and order judge them too.
+"""
+
+import subprocess
+import time
+
+from cluster import now
+from programs import SHARDPROOF, SLOT_S, SPANS
+
+from clients import Caller, Tenant, World
+
+
+class Series(Tenant):
+    def __init__(self, owner: Tenant) -> None:
+        super().__init__(owner.world, owner.name + SPANS, 0, 0)
+        self.owner = owner
+
+    def start(self) -> None:
+        world = self.world
+        world.series.append(self)
+        for task in (self.follow_proofs, self.follow_events, self.watch):
+            world.loop(world.readers, world.over, task, Caller(world, self.name, task.__name__))
+        for name in ("span", "rival span"):
+            world.loop(world.readers, world.over, self.run_command, Caller(world, self.owner.name, name))
+
+    def run_command(self, caller: Caller) -> None:
+        c, rng, t0 = self.cluster, caller.random, now()
+        command = c.cli.inside(
+            *(SHARDPROOF, "span", "--url", c.urls(), "--token", c.tokens[caller.who], "--from", 0),
+            *("--size", rng.randint(2, 8), "--max-wait", rng.choice([1, 3, 6])),
+            *["--only"] * (World.SPANNING[caller.who] == "only"),
+        )
+        try:
+            done = subprocess.run(command, capture_output=True, text=True, env=c.env, timeout=rng.uniform(0.5, 20))
+            c.record.add("span-exit", who=caller.who, code=done.returncode, said=done.stderr[-2000:], t0=t0, t1=now())
+        except subprocess.TimeoutExpired:
+            pass
+        time.sleep(rng.choice([0.2, 1, 6]))
+
+    def watch(self, caller: Caller) -> None:
+        time.sleep(0.3)
+        number = max(0, self.frontier + caller.random.randint(-3, 1))
+        self.list(caller, number, 8)
+        caller.once("status", "GET", f"/v1/batches/{number}", batch=number)
+        caller.once("proof", "GET", f"/v1/batches/{number}/proof", batch=number)
+
+    def await_last(self) -> None:
+        """The owner has stopped sending, and its last batch is not skipped."""
+        caller, t0, state = Caller(self.world, self.owner.name, "last span", steady=True), now(), {}
+        self.owner.list(caller, self.owner.frontier, 1)
+        first, best = self.owner.frontier, (-1, t0)
+        while best[0] < first and now() < best[1] + SLOT_S:  # A backlog may take longer, while it shrinks.
+            status, state = caller.call("spanning", "GET", "/v1/spans")
+            if status == 200 and state["next_batch"] > best[0]:
+                best = state["next_batch"], now()
+            time.sleep(0.3)
+        what = f"spans reach {self.owner.name}'s batch {first}: {str(state)[:600]}"
+        self.cluster.record.add("observed", promise="P102", what=what, held=best[0] >= first, t0=t0, t1=now())
+
+    def sweep(self, caller: Caller) -> bool:
+        return self.sweep_jobs(caller)
