@@ -26,6 +26,7 @@ FAILS_AS = {
     "good": (),
     "unsatisfied": ("unsatisfied_witness",),
     "false": ("unsatisfied_witness",),
+    "misstated": ("calculator_failed",),
     "too_big": ("malformed_witness",),
     "mixed": ("inconsistent_witness", "unsatisfied_witness"),
     "truncated": (),

@@ -450,7 +450,9 @@ class Record:
                 and all(e[key] == verdict[key] for key in ("tenant", "batch", "chunk", "step"))
                 and request in (None, e["request"])
             )
-            if not any(map(is_it, self.logs.get(verdict["worker"], ()))):
+            # A rogue does not log its lots. One with that habit lies in each.
+            is_lot = verdict["step"] == "calculate" and self.workers[verdict["worker"]]["behaviour"].endswith("-lot")
+            if not is_lot and not any(map(is_it, self.logs.get(verdict["worker"], ()))):
                 view.fail(
                     "P36",
                     f"verdict {verdict['number']} names {verdict['worker'][:10]} ({self.workers.get(verdict['worker'], {}).get('behaviour')}), who logged no such lie",
@@ -696,6 +698,7 @@ class Record:
             "of over 255": sum(self.statements[key[0]]["witnesses"] > 255 for key in self.to_verify),
             "spans of several batches": len(self.long_spans),
             "machines rented": sum(line["role"] == "rented" for line in self.of["worker"]),
+            "verdicts on lots": sum(verdict["step"] == "calculate" for _, verdict in self.verdicts.values()),
             "retirements": sum(c["op"] == "retire" and c["status"] == 200 for c in calls),
             "by the second verifier": self.second.count("accepted"),
             "verdicts": len(self.verdicts),

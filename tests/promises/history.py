@@ -91,7 +91,7 @@ class History(View):
                     self.fail("P15", f"{name} is cancelled, and nobody asked", end)
                 if run["code"] and (
                     not end.job["failure"]["reason"]
-                    or run["code"] in ("internal", "too_many_attempts", "calculator_failed")
+                    or run["code"] in ("internal", "too_many_attempts")
                     or run["code"] == "witness_lost"
                     and not record.was_damaged(run["statement"], end)
                 ):
@@ -112,14 +112,10 @@ class History(View):
                     and not run["adopted"]
                 ):
                     return False
-                if "P14" in rules and run["code"] and run["code"].endswith("_witness") and sent["quality"] == "good":
+                is_bad = run["code"] and run["code"].endswith(("_witness", "calculator_failed"))
+                if "P14" in rules and is_bad and sent["quality"] == "good":
                     return False
-                if (
-                    "P18" in rules
-                    and run["code"]
-                    and run["code"].endswith("_witness")
-                    and run["code"] not in FAILS_AS[sent["quality"]]
-                ):
+                if "P18" in rules and is_bad and run["code"] not in FAILS_AS[sent["quality"]]:
                     return False
                 if (
                     "P16" in rules
@@ -227,7 +223,7 @@ class History(View):
                 and call.get("quality") != "truncated"
             ):
                 self.fail("P21", f"a sound {op} of {name} got {call['reply']}", call)
-            if code == "not_found" and (op == "open" or call.get("way") in ("one", "inputs")):
+            if code == "not_found" and (op == "open" or call.get("way") in ("one", "inputs", "stated")):
                 circuit = call["who"], record.statements[call["statement"]]["circuit"]
                 reads = () if self.may_be_retired(*circuit, call["t0"], call["t1"]) else self.circuits.get(circuit, ())
                 if any(read.what and read.t1 < call["t0"] for read in reads) and (
@@ -245,7 +241,8 @@ class History(View):
                     "skip": state not in ("missing", "failed"),
                     "retry": state in ("published", "spanned")
                     or state == "failed"
-                    and after.job["failure"]["code"] in ("unsatisfied_witness", "malformed_witness"),
+                    and after.job["failure"]["code"]
+                    in ("unsatisfied_witness", "malformed_witness", "calculator_failed"),
                 }.get(op, is_rival and state != "failed")
                 if not is_true:
                     self.fail(
@@ -451,6 +448,10 @@ class History(View):
                     if receipt["proved"] and re.search("lie:|false-selectors", behaviour)
                     else ()
                 )
+                if behaviour == "false-lot" and any(
+                    receipt["steps"][line["barrier"]] == "calculate" for line in worker["lines"]
+                ):
+                    self.fail("P106", f"receipt {number} has a line for a false lot of {address[:10]}", call)
                 if any(
                     line["credit"] in paid
                     and (address, receipt["run"], line["chunk"], receipt["steps"][line["barrier"]]) in record.lies

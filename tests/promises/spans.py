@@ -6,7 +6,7 @@ A tenant's spans are read as the batches of a tenant NAME.spans, so the promises
 import subprocess
 import time
 
-from cluster import now
+from cluster import now, sh
 from programs import SHARDPROOF, SLOT_S, SPANS
 
 from clients import Caller, Tenant, World
@@ -33,7 +33,7 @@ class Series(Tenant):
             *["--only"] * (World.SPANNING[caller.who] == "only"),
         )
         try:
-            done = subprocess.run(command, capture_output=True, text=True, env=c.env, timeout=rng.uniform(0.5, 20))
+            done = sh(*command, check=False, env=c.env, timeout=rng.uniform(0.5, 20))
             c.record.add("span-exit", who=caller.who, code=done.returncode, said=done.stderr[-2000:], t0=t0, t1=now())
         except subprocess.TimeoutExpired:
             pass
