@@ -14,6 +14,7 @@ use std::{collections::BTreeSet, mem::take, sync::Arc};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha12Rng;
 use shardproof_accountable::Commits;
+use shardproof_capacity::Sizing;
 use shardproof_protocol::{
     Address, Hello, Id, Order, Report,
     api::{ApiError, Overview},
@@ -44,6 +45,8 @@ pub struct Policy {
     pub tuning: Tuning,
     /// Of proving.
     pub rules: Rules,
+    /// Of the fleet that is wanted.
+    pub sizing: Sizing,
 }
 
 /// What the driver must do.
@@ -120,7 +123,7 @@ impl Core {
     /// Goes on from what earlier leaders recorded.
     pub fn recover(
         now: Time,
-        Policy { limits, tuning, rules }: Policy,
+        Policy { limits, tuning, rules, sizing }: Policy,
         seed: [u8; 32],
         records: Records,
         circuits: Circuits,
@@ -128,7 +131,7 @@ impl Core {
         let mut rng = ChaCha12Rng::from_seed(seed);
         let proofs = records.proven.values().copied().fold(records.proving.feed.count, u64::max);
         let standing = Standing { proven: records.proven, proofs };
-        let mut fleet = Fleet::new(now, Scheduler::new(now, tuning, rng.random(), standing));
+        let mut fleet = Fleet::new(now, Scheduler::new(now, tuning, rng.random(), standing), sizing);
         records.proving.verdicts.convicts.iter().for_each(|&convict| fleet.ban(convict));
         let mut core = Self {
             ledger: Ledger::recover(now, limits, rng.random(), records.ledger, circuits),
@@ -221,6 +224,7 @@ impl Core {
             self.ledger.pause(self.proving.pauses());
             self.proving(Proving::tick);
             self.archive();
+            self.fleet.follow_demand(&self.ledger);
             let held = self.proving.hold_back(self.ledger.limits().recent_batches);
             self.ledger.hold_back(held);
         }

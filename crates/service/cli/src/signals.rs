@@ -6,13 +6,18 @@ use tokio::signal::unix::{SignalKind, signal};
 /// Runs `work` until it ends, or gives `None` on SIGINT or SIGTERM. Its processes die with it.
 pub fn until_stopped<T>(work: impl Future<Output = T>) -> Result<Option<T>> {
     tokio::runtime::Runtime::new()?.block_on(async {
-        let (mut interrupt, mut terminate) =
-            (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
         tokio::select! {
             biased;
-            _ = interrupt.recv() => Ok(None),
-            _ = terminate.recv() => Ok(None),
+            signal = stopped() => signal.map(|()| None),
             result = work => Ok(Some(result)),
         }
     })
+}
+
+/// Returns on SIGINT or SIGTERM.
+pub async fn stopped() -> Result<()> {
+    let (mut interrupt, mut terminate) =
+        (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    tokio::select! { _ = interrupt.recv() => {}, _ = terminate.recv() => {} }
+    Ok(())
 }

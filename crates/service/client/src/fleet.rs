@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use shardproof_circuit::Digest;
-use shardproof_protocol::api::{Overview, Revocation, WorkerStatus};
+use shardproof_protocol::api::{Capacity, Drain, Drained, Overview, Revocation, WorkerStatus};
 
 use crate::{Client, Error};
 
@@ -10,6 +10,16 @@ impl Client {
     /// Those who are connected, those who have lately gone, and every convict.
     pub async fn workers(&self) -> Result<Vec<WorkerStatus>, Error> {
         self.transport.get(&self.of_cell("/v1/workers")).await
+    }
+
+    /// The cores that the service wants, and the workers that it has.
+    pub async fn capacity(&self) -> Result<Capacity, Error> {
+        self.transport.get(&self.of_cell("/v1/capacity")).await
+    }
+
+    /// Has some workers given no new work, and returns those of them that have none.
+    pub async fn drain(&self, drain: &Drain) -> Result<Drained, Error> {
+        self.transport.post(&self.of_cell("/v1/drains"), drain).await
     }
 
     /// Returns once the revocation is durable.

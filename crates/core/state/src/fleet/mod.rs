@@ -1,5 +1,6 @@
 //! The scheduler as the workers meet it: sessions and bans, reports in and orders out.
 
+mod capacity;
 mod timeline;
 
 use std::{
@@ -7,13 +8,14 @@ use std::{
     panic,
 };
 
+use shardproof_capacity::Sizing;
 use shardproof_protocol::{
     Address, Dropped, Hello, Id, Order, Report, Source,
     api::{ApiError, ErrorCode, Overview, Span, SpanOutcome, Timeline, WorkerState, WorkerStatus},
 };
 use shardproof_scheduler::{Command, HandedBack, Newcomer, Refused, Scheduler, Usage, WorkerView};
 
-use self::timeline::Timelines;
+use self::{capacity::Supply, timeline::Timelines};
 use crate::{
     keys,
     panics::Handling,
@@ -51,13 +53,14 @@ pub struct Fleet {
     /// Convicts who are dismissed once their verdicts are durable.
     condemned: BTreeSet<Address>,
     pub(crate) timelines: Timelines,
+    supply: Supply,
     requests: u64,
     hedges: u64,
     events: VecDeque<Event>,
 }
 
 impl Fleet {
-    pub(crate) fn new(now: Time, scheduler: Scheduler) -> Self {
+    pub(crate) fn new(now: Time, scheduler: Scheduler, sizing: Sizing) -> Self {
         Self {
             scheduler,
             now,
@@ -66,6 +69,7 @@ impl Fleet {
             banned: BTreeSet::new(),
             condemned: BTreeSet::new(),
             timelines: Timelines::default(),
+            supply: Supply::new(now, sizing),
             requests: 0,
             hedges: 0,
             events: VecDeque::new(),
@@ -100,6 +104,7 @@ impl Fleet {
             let message = format!("the fleet is full at {most} workers");
             ApiError::new(ErrorCode::QueueFull, message).retry_after(10_000)
         })?;
+        self.scheduler.rest(worker, self.supply.is_drained(&worker));
         self.sessions_so_far += 1;
         let session = SessionId { worker, number: self.sessions_so_far };
         self.sessions.insert(worker, session);

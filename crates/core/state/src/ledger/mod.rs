@@ -207,6 +207,11 @@ impl Ledger {
         self.live.keys().copied().collect()
     }
 
+    /// The earliest of the tenant's live jobs.
+    pub fn next_deadline(&self, tenant: &str) -> Option<Time> {
+        self.tenants.get(tenant)?.live().map(|(.., job)| job.deadline).min()
+    }
+
     /// Whether this is a live job's run, or an open upload.
     pub fn wants(&self, run: Id) -> bool {
         self.live.contains_key(&run) || self.uploads.contains_key(&run)

@@ -1,6 +1,6 @@
 //! The state of the service, for operators and their machines.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, ops::Range};
 
 use axum::http::{HeaderMap, header::AUTHORIZATION};
 use axum::response::IntoResponse;
@@ -132,10 +132,17 @@ async fn of_other_cells<T: DeserializeOwned>(
     path: &str,
     headers: &HeaderMap,
 ) -> Answer<Vec<T>> {
+    let answers = other_cells(api, named).await?.map(|cell| api.ask(cell, path, headers));
+    try_join_all(answers).await?.iter().map(|answer| parse(answer)).collect()
+}
+
+/// The cells beyond this one that a call is for: none if it has `named` one.
+pub(super) async fn other_cells(api: &Api, named: Option<u32>) -> Answer<Range<u32>> {
     let leader = api.node.leader()?;
-    let others =
-        1..if named.is_some() { 1 } else { api.cells.all_nodes(&leader).await?.len() as u32 };
-    let answers = try_join_all(others.map(|cell| api.ask(cell, path, headers))).await?;
+    Ok(1..if named.is_some() { 1 } else { api.cells.all_nodes(&leader).await?.len() as u32 })
+}
+
+pub(super) fn parse<T: DeserializeOwned>(answer: &[u8]) -> Answer<T> {
     let unreadable = |_| refuse(ErrorCode::Unavailable, "a cell's answer cannot be read");
-    answers.iter().map(|answer| serde_json::from_slice(answer).map_err(unreadable)).collect()
+    serde_json::from_slice(answer).map_err(unreadable)
 }

@@ -12,7 +12,7 @@ use prometheus::{
     Counter, Gauge, GaugeVec, Histogram, IntCounterVec, Opts, Result, TextEncoder, core::Collector,
 };
 use shardproof_coordinator::Node;
-use shardproof_protocol::api::{Latency, Overview, WorkerState, WorkerStatus};
+use shardproof_protocol::api::{Capacity, Latency, Overview, WorkerState, WorkerStatus};
 use shardproof_store::Blobs;
 use tokio::time::timeout;
 
@@ -64,13 +64,13 @@ fn label(series: &mut proto::Metric, cell: usize) {
 async fn cell(node: &Node) -> Families {
     let seen = async {
         let leader = node.leader()?;
-        futures::try_join!(leader.overview(), leader.known_workers())
+        futures::try_join!(leader.overview(), leader.known_workers(), leader.capacity())
     };
     let seen = timeout(PATIENCE, seen).await.ok().and_then(|seen| seen.ok());
     let mut page = bucket(node.blobs())?;
     page.extend(single("leader", "Whether this coordinator leads.", seen.is_some().into())?);
-    if let Some((all, workers)) = seen {
-        for (name, help, value) in singles(&all, &workers) {
+    if let Some((all, workers, capacity)) = seen {
+        for (name, help, value) in singles(&all, &workers, &capacity) {
             page.extend(single(name, help, value)?);
         }
         page.extend([jobs(&all)?, fleet(&workers)?, latency(&all.latency)?].concat());
@@ -78,12 +78,14 @@ async fn cell(node: &Node) -> Families {
     Ok(page)
 }
 
-fn singles(all: &Overview, workers: &[WorkerStatus]) -> Vec<(&'static str, &'static str, f64)> {
+fn singles(all: &Overview, workers: &[WorkerStatus], capacity: &Capacity) -> Vec<(&'static str, &'static str, f64)> {
     let outstanding = workers.iter().map(|worker| u64::from(worker.outstanding)).sum();
     let counts = [
         ("epoch", "Grows with each term of leadership.", all.epoch),
         ("unreadable_records", "Records that the leader had to set aside.", all.unreadable_records),
         ("outstanding_requests", "Requests sent and not answered.", outstanding),
+        ("wanted_cores", "Cores that the tenants' load calls for.", capacity.wanted_cores),
+        ("present_cores", "Cores of the workers that are ready.", capacity.present_cores),
         ("proofs_total", "Runs that ended in a verified proof.", all.proofs),
         ("job_failures_total", "Runs that failed or were cancelled.", all.failures),
         ("failed_attempts_total", "Proofs that did not verify.", all.failed_attempts),

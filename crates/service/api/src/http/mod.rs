@@ -6,6 +6,7 @@
 mod auth;
 mod batches;
 mod body;
+mod capacity;
 mod cells;
 mod circuits;
 mod dashboard;
@@ -142,7 +143,7 @@ async fn keep_up(Api { intake, holders, forwarder, .. }: Api) {
 fn router(api: Api) -> Router {
     let routes = [circuits::routes, uploads::routes, batches::routes, events::routes]
         .into_iter()
-        .chain([inputs::routes, fleet::routes, feeds::routes, cells::routes])
+        .chain([inputs::routes, fleet::routes, feeds::routes, cells::routes, capacity::routes])
         .fold(openapi::frame(), |all, routes| all.merge(routes()));
     openapi::finish(routes, api.holders.clone())
         .merge(dashboard::routes())

@@ -9,9 +9,9 @@ use std::time::Duration;
 use axum::Router;
 use axum::body::{Body, Bytes, to_bytes};
 use axum::extract::{Query, Request, State};
-use axum::http::{HeaderMap, header::AUTHORIZATION, request::Parts};
+use axum::http::{HeaderMap, Method, header::AUTHORIZATION, request::Parts};
 use axum::response::{IntoResponse, Response};
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use shardproof_coordinator::Cells;
 use shardproof_protocol::api::{ApiError, ErrorCode, Tokens};
 use tower::ServiceExt;
@@ -101,23 +101,50 @@ impl Api {
         path: &str,
         headers: &HeaderMap,
     ) -> Answer<Response> {
+        self.send(cell, Method::GET, path, headers, Body::empty()).await
+    }
+
+    async fn send(
+        &self,
+        cell: u32,
+        method: Method,
+        path: &str,
+        headers: &HeaderMap,
+        body: Body,
+    ) -> Answer<Response> {
         let unavailable =
             |why: String| refuse(ErrorCode::Unavailable, format!("cell {cell}: {why}"));
         let front = self.front.upgrade().ok_or_else(|| unavailable("it is stopping".into()))?;
         let separator = if path.contains('?') { '&' } else { '?' };
-        let mut call = Request::get(format!("{path}{separator}cell={cell}"));
+        let mut call = Request::builder().method(method).uri(format!("{path}{separator}cell={cell}"));
         if let Some(token) = headers.get(AUTHORIZATION) {
             call = call.header(AUTHORIZATION, token);
         }
-        let call = call.body(Body::empty()).map_err(|error| unavailable(error.to_string()))?;
+        let call = call.body(body).map_err(|error| unavailable(error.to_string()))?;
         Ok(dispatch(State(front), call).await)
     }
 
-    /// The same, for a caller that wants the body of a good answer.
+    /// Like [`Self::call`], for a caller that wants the body of a good answer.
     pub(super) async fn ask(&self, cell: u32, path: &str, headers: &HeaderMap) -> Answer<Bytes> {
+        Self::body_of(cell, self.call(cell, path, headers).await?).await
+    }
+
+    /// The same for a POST of `json`.
+    pub(super) async fn tell(
+        &self,
+        cell: u32,
+        path: &str,
+        headers: &HeaderMap,
+        json: &(impl Serialize + Sync),
+    ) -> Answer<Bytes> {
+        let body = serde_json::to_vec(json).expect("the API's values are JSON").into();
+        Self::body_of(cell, self.send(cell, Method::POST, path, headers, body).await?).await
+    }
+
+    async fn body_of(cell: u32, answer: Response) -> Answer<Bytes> {
         let unavailable =
             |why: String| refuse(ErrorCode::Unavailable, format!("cell {cell}: {why}"));
-        let (head, body) = self.call(cell, path, headers).await?.into_parts();
+        let (head, body) = answer.into_parts();
         let body =
             to_bytes(body, usize::MAX).await.map_err(|error| unavailable(error.to_string()))?;
         match head.status.is_success() {

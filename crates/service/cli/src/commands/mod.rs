@@ -1,6 +1,8 @@
 //! One file a command, each with its `Args` and its `run`.
 
+mod autoscale;
 mod backup;
+mod capacity;
 mod cells;
 mod ceremony;
 mod certify;
@@ -79,6 +81,8 @@ pub enum Command {
     #[command(flatten)]
     Steer(steer::Args),
     Workers(workers::Args),
+    Capacity(capacity::Args),
+    Autoscale(autoscale::Args),
     Cells(cells::Args),
     /// List the workers that were convicted, and their evidence. A tenant sees those of its own jobs.
     Verdicts(Feed),
@@ -144,6 +148,8 @@ impl Command {
             Self::Relay(args) => relay::run(*args, output),
             Self::Steer(args) => steer::run(args, output),
             Self::Workers(args) => workers::run(args, output),
+            Self::Capacity(args) => capacity::run(args, output),
+            Self::Autoscale(args) => autoscale::run(args, output),
             Self::Cells(args) => cells::run(args, output),
             Self::Verdicts(args) => verdicts::run(args, output),
             Self::Receipts(args) => receipts::run(args, output),

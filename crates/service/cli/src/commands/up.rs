@@ -1,17 +1,24 @@
+use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::fs;
 use std::future::pending;
+use std::num::NonZeroU32;
 use std::os::unix::fs::DirBuilderExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use serde_json::json;
+use shardproof_capacity::Bounds;
 use shardproof_local::cluster::credentials::CA;
-use shardproof_local::cluster::{Cluster, ClusterConfig, Role};
+use shardproof_local::cluster::{Cluster, ClusterConfig, Fleet, Role, Worker};
 use shardproof_local::files::{SECRET, write};
 use shardproof_local::one_machine::OneMachine;
-use shardproof_local::ready::await_workers;
+use shardproof_local::ready::{PATIENCE, await_workers};
+use shardproof_protocol::Address;
 use shardproof_prover::Scheme;
 
+use crate::autoscaler::{Machines, Provider, follow};
 use crate::output::{Outcome, Output};
 use crate::signals::until_stopped;
 use crate::size;
@@ -24,8 +31,12 @@ pub struct Args {
     /// Its state, secrets and logs. A later start carries on from there.
     #[arg(long)]
     dir: PathBuf,
-    #[arg(long, default_value_t = 8)]
+    /// [default: 8, or 1 with --autoscale]
+    #[arg(long, default_value_t = 8, default_value_if("autoscale", clap::builder::ArgPredicate::IsPresent, "1"), hide_default_value = true)]
     workers: usize,
+    /// Start and stop more workers as demand changes, up to so many in all.
+    #[arg(long, value_name = "WORKERS")]
+    autoscale: Option<usize>,
     /// More than one run on etcd and S3, which scripts/install provides.
     #[arg(long, default_value = "1", value_parser = size::parse::<usize>)]
     coordinators: usize,
@@ -45,11 +56,31 @@ pub struct Args {
     worker_flags: Vec<String>,
 }
 
+/// Rents out this machine.
+struct Guests<'a> {
+    fleet: &'a Fleet,
+    workers: RefCell<BTreeMap<Address, Arc<Worker>>>,
+}
+
+impl Provider for Guests<'_> {
+    async fn start(&self, worker: Address, folder: &Path) -> Result<()> {
+        self.workers.borrow_mut().insert(worker, self.fleet.guest(folder)?);
+        Ok(())
+    }
+
+    async fn stop(&self, worker: Address, _: &Path) -> Result<()> {
+        self.workers.borrow_mut().remove(&worker);
+        Ok(())
+    }
+}
+
 pub fn run(args: Args, output: Output) -> Result<Outcome> {
     until_stopped(serve(args, output))?.unwrap_or(Ok(Outcome::Yes))
 }
 
 async fn serve(args: Args, output: Output) -> Result<Outcome> {
+    let most = args.autoscale.unwrap_or(args.workers);
+    ensure!(most >= args.workers, "--autoscale must not be below --workers");
     fs::DirBuilder::new().recursive(true).mode(0o700).create(&args.dir)?;
     let (binary, dir) = (std::env::current_exe()?, args.dir.canonicalize()?);
     let lock = fs::File::open(&dir)?;
@@ -72,9 +103,13 @@ async fn serve(args: Args, output: Output) -> Result<Outcome> {
     )?;
     let mut plan = ClusterConfig::new(&binary, &dir, setup, vec![TENANT.into()]);
     (plan.coordinators, plan.cells) = (args.coordinators, args.cells);
+    // A process starts at once, but a shorter span would follow every single job.
+    let start = args.autoscale.map(|_| ["--worker-start", "5", "--queue-time", "5"].map(String::from));
+    plan.coordinator_command.extend(start.into_iter().flatten());
     plan.coordinator_command.extend(args.coordinator_flags);
-    let threads = std::thread::available_parallelism()?.get() / args.workers.max(1);
-    plan.worker_flags = vec!["--threads".into(), threads.max(1).to_string()];
+    let threads = std::thread::available_parallelism()?.get() / most.max(1);
+    let cores = NonZeroU32::new(threads as u32).unwrap_or(NonZeroU32::MIN);
+    plan.worker_flags = vec!["--threads".into(), cores.to_string()];
     plan.worker_flags.extend(args.worker_flags);
     let cluster = Cluster::start(plan).await?;
     cluster.fleet.add(vec![Role::Worker; args.workers])?;
@@ -118,5 +153,13 @@ See the fleet, and add a worker:
         "tenant": TENANT, "token": token, "operator_token": operator,
     });
     output.yes(json, text)?;
-    pending().await
+    if args.autoscale.is_none() {
+        return pending().await;
+    }
+    let machines = Machines::open(&dir.join("autoscale"))?;
+    // They died with the last start.
+    machines.running()?.into_iter().try_for_each(|(worker, _)| machines.retire(worker))?;
+    let guests = Guests { fleet: &cluster.fleet, workers: RefCell::default() };
+    let bounds = Bounds { cores, least: 0, most: most - args.workers, start_timeout: PATIENCE };
+    match follow(&cluster.operator()?, &machines, &guests, bounds).await? {}
 }

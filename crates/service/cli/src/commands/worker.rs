@@ -2,6 +2,7 @@
 
 use std::num::NonZeroU32;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::Result;
 use serde_json::json;
@@ -37,12 +38,16 @@ pub struct Args {
     /// [default: half of its threads' share of the machine, from 1.5 GiB up to 2 GiB a thread].
     #[arg(long, env = "SHARDPROOF_MEMORY_SIZE", value_parser = size::parse::<u64>)]
     memory_size: Option<u64>,
+    /// Seconds after SIGTERM at which it leaves the request in hand to others. Give a few less than
+    /// the notice that its machine gets.
+    #[arg(long, env = "SHARDPROOF_NOTICE", default_value_t = 20)]
+    notice: u32,
 }
 
 impl Args {
     /// Sets up this process's heaps for so many workers, and returns the settings of each.
     pub fn prepare_process(self, workers: u32) -> Config {
-        let Args { dir, coordinators, ca, ticket, threads, cache_size, memory_size } = self;
+        let Args { dir, coordinators, ca, ticket, threads, cache_size, memory_size, notice } = self;
         let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32);
         let threads = threads.map_or(cores, NonZeroU32::get);
         shardproof_kernels::keep_heaps(threads.max(workers.min(cores)));
@@ -50,7 +55,7 @@ impl Args {
         let memory_bytes = memory_size
             .unwrap_or_else(|| default_memory(threads, cores, machine_memory().unwrap_or(0)));
         let limits = Limits { threads, cache_bytes: cache_size, memory_bytes };
-        Config { dir, coordinators, ca, ticket, limits }
+        Config { dir, coordinators, ca, ticket, limits, notice: Duration::from_secs(notice.into()) }
     }
 }
 

@@ -1,7 +1,7 @@
 //! The worker processes of a local cluster.
 
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use anyhow::Result;
@@ -130,9 +130,18 @@ impl Fleet {
         workers.iter().map(|worker| worker.process.usage()).fold(departed, Usage::merge)
     }
 
+    /// Starts a worker that is no member, and that lives until it is dropped. Its folder is `home`.
+    pub fn guest(&self, home: &Path) -> Result<Arc<Worker>> {
+        let seat = self.members().workers.len();
+        self.start_in(home, seat, Role::Worker)
+    }
+
     fn start(&self, seat: usize, role: Role) -> Result<Arc<Worker>> {
-        let home = self.home(seat);
-        fs::create_dir_all(&home)?;
+        self.start_in(&self.home(seat), seat, role)
+    }
+
+    fn start_in(&self, home: &Path, seat: usize, role: Role) -> Result<Arc<Worker>> {
+        fs::create_dir_all(home)?;
         let address = Identity::load_or_create(home.join("identity"))?.address();
         let log = |suffix| self.dir.join(format!("logs/worker-{seat}{suffix}"));
         let launch =

@@ -1,0 +1,278 @@
+//! Which machines to start and stop. Each runs one worker, and is known by that worker's address.
+//!
+//! ```text
+//! starting ──▶ working ──▶ draining ──▶ stopping ──▶ forgotten
+//! ```
+//!
+//! A machine counts against the ceiling from before its start until its stop has succeeded. It is
+//! stopped only after the leaders, who then give it no work, have said that it has none.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::num::NonZeroU32;
+use std::time::Duration;
+
+use shardproof_protocol::Address;
+use shardproof_protocol::api::{Capacity, Confidence};
+
+/// A machine whose worker is not ready for so long is replaced,
+const MISSED: Duration = Duration::from_secs(5);
+/// and after so long it is given up.
+const LOST: Duration = Duration::from_secs(30);
+/// The pause after a failure doubles from this one up to the next.
+const FIRST_PAUSE: Duration = Duration::from_secs(1);
+const LONGEST_PAUSE: Duration = Duration::from_secs(60);
+
+/// What an operator allows.
+#[derive(Clone, Copy, Debug)]
+pub struct Bounds {
+    /// Of each machine.
+    pub cores: NonZeroU32,
+    /// So many machines are kept, whatever is wanted.
+    pub least: usize,
+    /// The ceiling. It wins over `least`.
+    pub most: usize,
+    /// A machine whose worker has not joined by then is given up.
+    pub start_timeout: Duration,
+}
+
+/// What is to be done.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Order {
+    /// Record a new machine, tell [`Scaler::starting`] at once, start it, and tell [`Scaler::started`].
+    Start,
+    /// Stop this machine, whether or not it exists, and tell [`Scaler::stopped`].
+    Stop(Address),
+}
+
+/// The machines that one operator pays for.
+pub struct Scaler {
+    bounds: Bounds,
+    machines: BTreeMap<Address, Machine>,
+    /// What the service last wanted when it was sure of that.
+    settled_cores: u64,
+    /// Of starts that failed, and of machines that never joined.
+    refusals: Backoff,
+    no_shows: Backoff,
+}
+
+struct Machine {
+    phase: Phase,
+    /// Whether its start or its stop is under way.
+    is_called: bool,
+}
+
+#[derive(Clone, Copy)]
+enum Phase {
+    Starting { until: Duration },
+    /// Absence is counted in readings, so an outage of the service adds none.
+    Working { absent: Duration },
+    /// One that has failed is not taken back, and at `until` it is no longer waited for.
+    Draining { until: Option<Duration> },
+    Stopping(Backoff),
+}
+
+#[derive(Clone, Copy, Default)]
+struct Backoff {
+    pause: Duration,
+    until: Duration,
+}
+
+impl Backoff {
+    /// Failures that come together count as one.
+    fn failed(&mut self, now: Duration) {
+        if now >= self.until {
+            self.pause = (2 * self.pause).clamp(FIRST_PAUSE, LONGEST_PAUSE);
+            self.until = now + self.pause;
+        }
+    }
+
+    /// How many more may be tried. After repeated failures that is one at a time.
+    fn allows(&self, now: Duration, under_way: usize) -> usize {
+        match self.pause {
+            _ if now < self.until => 0,
+            pause if pause > FIRST_PAUSE => usize::from(under_way == 0),
+            _ => usize::MAX,
+        }
+    }
+}
+
+impl Machine {
+    fn is_counted(&self) -> bool {
+        match self.phase {
+            Phase::Starting { .. } => true,
+            Phase::Working { absent } => absent < MISSED,
+            Phase::Draining { .. } | Phase::Stopping(_) => false,
+        }
+    }
+
+    fn is_starting(&self) -> bool {
+        matches!(self.phase, Phase::Starting { .. })
+    }
+}
+
+impl Scaler {
+    /// How often it should [decide](Self::decide).
+    pub const PERIOD: Duration = Duration::from_secs(1);
+    /// For how long to drain workers at a time. If the scaler dies, they then go back to work.
+    pub const DRAIN_SECONDS: u32 = 60;
+
+    /// `recorded` are the machines of an earlier process, each with its age. Times count from now.
+    pub fn new(bounds: Bounds, recorded: impl IntoIterator<Item = (Address, Duration)>) -> Self {
+        let machine = |(address, age)| {
+            let phase = match bounds.start_timeout.checked_sub(age) {
+                Some(until) => Phase::Starting { until },
+                None => Phase::Working { absent: Duration::ZERO },
+            };
+            (address, Machine { phase, is_called: false })
+        };
+        let machines = recorded.into_iter().map(machine).collect();
+        let (refusals, no_shows) = Default::default();
+        Self { bounds, machines, settled_cores: 0, refusals, no_shows }
+    }
+
+    /// How many may be running.
+    pub fn machines(&self) -> usize {
+        self.machines.len()
+    }
+
+    /// The workers that the service should give no work.
+    pub fn draining(&self) -> BTreeSet<Address> {
+        self.those(|it| matches!(it.phase, Phase::Draining { .. } | Phase::Stopping(_))).collect()
+    }
+
+    /// Takes one reading of the service. `idle` are those of [`Self::draining`] that it has just
+    /// drained, and found to have no work.
+    pub fn decide(
+        &mut self,
+        now: Duration,
+        capacity: &Capacity,
+        idle: &BTreeSet<Address>,
+    ) -> Vec<Order> {
+        if capacity.confidence == Confidence::Gathering && !self.machines.is_empty() {
+            return Vec::new();
+        }
+        self.call_roll(now, capacity);
+        let wanted = self.wanted(capacity);
+        self.take_back(wanted);
+        let mut orders = self.stop(now, idle);
+        // A leader that is still learning may only have missed some of the load.
+        let is_settled = capacity.confidence == Confidence::Settled;
+        self.release(if is_settled { wanted } else { self.bounds.most }, capacity);
+
+        let calls = self.those(|it| it.is_starting() && it.is_called).count();
+        let starts = (wanted.saturating_sub(self.those(Machine::is_counted).count()))
+            .min(self.bounds.most.saturating_sub(self.machines.len()))
+            .min(self.refusals.allows(now, calls))
+            .min(self.no_shows.allows(now, self.those(Machine::is_starting).count()));
+        orders.extend(vec![Order::Start; starts]);
+        orders
+    }
+
+    /// This machine is on record, and is being started.
+    pub fn starting(&mut self, now: Duration, machine: Address) {
+        let phase = Phase::Starting { until: now + self.bounds.start_timeout };
+        self.machines.insert(machine, Machine { phase, is_called: true });
+    }
+
+    /// A start that failed may have left a machine, so that is stopped too.
+    pub fn started(&mut self, now: Duration, machine: Address, succeeded: bool) {
+        let Some(machine) = self.machines.get_mut(&machine) else { return };
+        machine.is_called = false;
+        if succeeded {
+            self.refusals = Backoff::default();
+        } else if machine.is_starting() {
+            machine.phase = Phase::Draining { until: Some(now + LOST) };
+            self.refusals.failed(now);
+        }
+    }
+
+    /// A stop that failed is ordered again.
+    pub fn stopped(&mut self, now: Duration, machine: Address, succeeded: bool) {
+        if succeeded {
+            self.machines.remove(&machine);
+        } else if let Some(Machine { phase: Phase::Stopping(tries), is_called }) =
+            self.machines.get_mut(&machine)
+        {
+            *is_called = false;
+            tries.failed(now);
+        }
+    }
+
+    fn those(&self, is: impl Fn(&Machine) -> bool) -> impl Iterator<Item = Address> {
+        self.machines.iter().filter(move |(_, it)| is(it)).map(|(address, _)| *address)
+    }
+
+    fn call_roll(&mut self, now: Duration, capacity: &Capacity) {
+        let ready = BTreeSet::from_iter(capacity.workers.iter().map(|worker| worker.address));
+        for (address, Machine { phase, .. }) in &mut self.machines {
+            let until = Some(now + LOST);
+            *phase = match (*phase, ready.contains(address)) {
+                (Phase::Starting { .. }, true) => {
+                    self.no_shows = Backoff::default();
+                    Phase::Working { absent: Duration::ZERO }
+                }
+                (Phase::Starting { until: due }, false) if now >= due => {
+                    self.no_shows.failed(now);
+                    Phase::Draining { until }
+                }
+                (Phase::Working { .. }, true) => Phase::Working { absent: Duration::ZERO },
+                (Phase::Working { absent }, false) if absent >= LOST => {
+                    Phase::Draining { until }
+                }
+                (Phase::Working { absent }, false) => {
+                    Phase::Working { absent: absent + Self::PERIOD }
+                }
+                (other, _) => other,
+            };
+        }
+    }
+
+    /// In machines. Other people's workers count once they are proven, since identities are free.
+    fn wanted(&mut self, capacity: &Capacity) -> usize {
+        if capacity.confidence == Confidence::Settled {
+            self.settled_cores = capacity.wanted_cores;
+        }
+        let others = capacity.workers.iter().filter(|it| !self.machines.contains_key(&it.address));
+        let others: u64 = others.filter(|it| it.proven).map(|it| u64::from(it.cores)).sum();
+        let cores = capacity.wanted_cores.max(self.settled_cores).saturating_sub(others);
+        let machines = cores.div_ceil(self.bounds.cores.get().into());
+        (machines as usize).max(self.bounds.least).min(self.bounds.most)
+    }
+
+    /// A machine that is still draining is back at work sooner than a new one.
+    fn take_back(&mut self, wanted: usize) {
+        let lacking = wanted.saturating_sub(self.those(Machine::is_counted).count());
+        let is_sound = |it: &&mut Machine| {
+            matches!(it.phase, Phase::Draining { until: None })
+        };
+        for machine in self.machines.values_mut().filter(is_sound).take(lacking) {
+            machine.phase = Phase::Working { absent: Duration::ZERO };
+        }
+    }
+
+    fn stop(&mut self, now: Duration, idle: &BTreeSet<Address>) -> Vec<Order> {
+        let mut orders = Vec::new();
+        for (address, machine) in self.machines.iter_mut().filter(|(_, it)| !it.is_called) {
+            if let Phase::Draining { until } = machine.phase
+                && (idle.contains(address) || until.is_some_and(|until| now >= until))
+            {
+                machine.phase = Phase::Stopping(Backoff::default());
+            }
+            if matches!(machine.phase, Phase::Stopping(tries) if now >= tries.until) {
+                machine.is_called = true;
+                orders.push(Order::Stop(*address));
+            }
+        }
+        orders
+    }
+
+    /// Drains the best spared of the working machines, down to `kept`.
+    fn release(&mut self, kept: usize, capacity: &Capacity) {
+        let working = BTreeSet::from_iter(self.those(|it| it.is_counted() && !it.is_starting()));
+        let spared = capacity.workers.iter().filter(|worker| working.contains(&worker.address));
+        for worker in spared.take(working.len().saturating_sub(kept)) {
+            let machine = self.machines.get_mut(&worker.address).expect("it is working");
+            machine.phase = Phase::Draining { until: None };
+        }
+    }
+}
