@@ -94,6 +94,23 @@ async function showsTrouble(page) {
   await download.saveAs(download.suggestedFilename());
 }
 
+/** The target and the wanted cores are made up, and the rest is real. */
+async function comparesCoresAndTimes(page) {
+  await page.sees("#cores .present", /[1-9] present/);
+  for (const [target_ms, tone, kept] of [[3600e3, "good", /^(\d) of \1$/], [1, "bad", /^0 of \d$/]]) {
+    await page.route("**/v1/capacity", async (route) => {
+      const response = await route.fetch();
+      const real = await response.json();
+      const tenants = real.tenants.map((tenant) => ({ ...tenant, target_ms }));
+      await route.fulfill({ response, json: { ...real, wanted_cores: 1234, tenants } });
+    });
+    await page.sees(`#targets .pill.${tone}`, kept);
+    await page.sees("#cores .wanted", "1,234 wanted");
+    await page.sees("#cores-scale", "0 to 1,234 cores");
+    await page.unrouteAll({ behavior: "wait" });
+  }
+}
+
 /** On made-up data: batches that have failed at length, before one that is held. */
 async function keepsAHeldBatchInView(page) {
   await page.route("**/v1/batches?*", async (route) => {
@@ -139,7 +156,7 @@ try {
   await signsIn();
   // Served by the leader, which will be killed, and told of the others by its address.
   const page = await open(`${leader}/dashboard${new URL(address).hash}&also=${coordinators[0]}`);
-  for (const scene of [showsJobs, showsTrouble, keepsAHeldBatchInView, fitsAThousandWorkers, followsTheLeader]) await scene(page);
+  for (const scene of [showsJobs, showsTrouble, comparesCoresAndTimes, keepsAHeldBatchInView, fitsAThousandWorkers, followsTheLeader]) await scene(page);
 } finally {
   await browser.close();
   if (complaints.length) console.error(complaints);

@@ -154,6 +154,23 @@ class Packaging(unittest.TestCase):
         self.assertEqual(variables["SHARDPROOF_CELLS"], "3")
         self.assertEqual(variables["SHARDPROOF_CELL_STORES"], "/etc/shardproof/cells.toml")
 
+    def test_the_charts_workers_follow_the_wanted_cores(self):
+        worker = {"maxReplicas": 40, "threads": 4, "metricLabels": {"job": "prover"}}
+        made = {it["kind"]: it for it in render(openAdmission=True, worker=worker)}
+        workers, scaler = made["Deployment"], made["HorizontalPodAutoscaler"]
+        for each in [workers, scaler]:
+            kubernetes_validate.validate(each, "1.33", strict=True)
+        self.assertNotIn("replicas", workers["spec"], "an upgrade would reset the fleet")
+        variables = workers["spec"]["template"]["spec"]["containers"][0]["env"]
+        self.assertIn({"name": "SHARDPROOF_THREADS", "value": "4"}, variables)
+        self.assertEqual(scaler["spec"]["scaleTargetRef"]["name"], workers["metadata"]["name"])
+        self.assertEqual((scaler["spec"]["minReplicas"], scaler["spec"]["maxReplicas"]), (1, 40))
+        external = scaler["spec"]["metrics"][0]["external"]
+        self.assertEqual(external["metric"]["name"], "shardproof_wanted_cores")
+        self.assertEqual(external["target"], {"type": "AverageValue", "averageValue": "4"})
+        for bad in [{"threads": 0}, {"replicas": 41}]:
+            self.assertRaises(helm.HelmError, render, openAdmission=True, worker=worker | bad)
+
     def test_kubernetes_accepts_the_chart(self):
         group = STORES | {"coordinator": {"replicas": 3}, "environmentSecret": "keys"}
         for values in [{"market": "0x12"}, group | {"openAdmission": True, "worker": {"replicas": 2}}]:

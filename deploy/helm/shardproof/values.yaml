@@ -40,5 +40,11 @@ coordinator:
 # Workers inside the cluster have no tickets, so they need openAdmission.
 worker:
   replicas: 0
+  # Above 0, the workers follow the metric shardproof_wanted_cores, between `replicas` (at least 1) and so many.
+  # An adapter must serve it as an external metric, with `metricLabels` if several services report it. See docs/autoscaling.md.
+  maxReplicas: 0
+  metricLabels: {}
+  # Of each worker. It is required with maxReplicas. Request as many CPUs in `resources`.
+  threads: 0
   resources: {}
   extraArgs: []

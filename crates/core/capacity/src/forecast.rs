@@ -120,7 +120,8 @@ impl Forecast {
             if account.samples.is_empty() {
                 account.samples.push_back(Sample { at: now, done: 0.0, arrived: 0.0 });
             }
-            let (load, used) = account.rates(Sample { at: now, done, arrived: done + queued }, start);
+            let (load, used) =
+                account.rates(Sample { at: now, done, arrived: done + queued }, start);
             if load + used + queued > 0.0 {
                 account.active = Some(now);
             }
@@ -132,9 +133,9 @@ impl Forecast {
             let need = (load * HEADROOM).max(queued / horizon);
             let grant = (FIRST_GRANT + GROWTH * used).min(tenant_cores.into());
             // Only the operator's word keeps cores waiting, and never a tenant's own deadline.
-            let width = target.filter(|_| is_active).map_or(0.0, |target| {
-                job / (COMPUTING * target.max(Self::PERIOD).as_secs_f64())
-            });
+            let width = target
+                .filter(|_| is_active)
+                .map_or(0.0, |target| job / (COMPUTING * target.max(Self::PERIOD).as_secs_f64()));
             let standing = width.min(tenant_cores.into());
             let steady = if target.is_some() { (load * PROMPT_HEADROOM).min(grant) } else { 0.0 };
             let steady = steady.min(f64::from(tenant_cores) - standing);

@@ -63,11 +63,17 @@ struct Machine {
 
 #[derive(Clone, Copy)]
 enum Phase {
-    Starting { until: Duration },
+    Starting {
+        until: Duration,
+    },
     /// Absence is counted in readings, so an outage of the service adds none.
-    Working { absent: Duration },
+    Working {
+        absent: Duration,
+    },
     /// One that has failed is not taken back, and at `until` it is no longer waited for.
-    Draining { until: Option<Duration> },
+    Draining {
+        until: Option<Duration>,
+    },
     Stopping(Backoff),
 }
 
@@ -216,9 +222,7 @@ impl Scaler {
                     Phase::Draining { until }
                 }
                 (Phase::Working { .. }, true) => Phase::Working { absent: Duration::ZERO },
-                (Phase::Working { absent }, false) if absent >= LOST => {
-                    Phase::Draining { until }
-                }
+                (Phase::Working { absent }, false) if absent >= LOST => Phase::Draining { until },
                 (Phase::Working { absent }, false) => {
                     Phase::Working { absent: absent + Self::PERIOD }
                 }
@@ -242,9 +246,7 @@ impl Scaler {
     /// A machine that is still draining is back at work sooner than a new one.
     fn take_back(&mut self, wanted: usize) {
         let lacking = wanted.saturating_sub(self.those(Machine::is_counted).count());
-        let is_sound = |it: &&mut Machine| {
-            matches!(it.phase, Phase::Draining { until: None })
-        };
+        let is_sound = |it: &&mut Machine| matches!(it.phase, Phase::Draining { until: None });
         for machine in self.machines.values_mut().filter(is_sound).take(lacking) {
             machine.phase = Phase::Working { absent: Duration::ZERO };
         }

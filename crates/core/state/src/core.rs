@@ -131,7 +131,8 @@ impl Core {
         let mut rng = ChaCha12Rng::from_seed(seed);
         let proofs = records.proven.values().copied().fold(records.proving.feed.count, u64::max);
         let standing = Standing { proven: records.proven, proofs };
-        let mut fleet = Fleet::new(now, Scheduler::new(now, tuning, rng.random(), standing), sizing);
+        let mut fleet =
+            Fleet::new(now, Scheduler::new(now, tuning, rng.random(), standing), sizing);
         records.proving.verdicts.convicts.iter().for_each(|&convict| fleet.ban(convict));
         let mut core = Self {
             ledger: Ledger::recover(now, limits, rng.random(), records.ledger, circuits),

@@ -1,5 +1,6 @@
 // Asks the leader, and hands each panel its part.
 
+import { showCapacity } from "./capacity.js";
 import { $, duration, el, fill, median } from "./display.js";
 import { showFleet } from "./fleet.js";
 import { isLive, showJobs, tookMs } from "./jobs.js";
@@ -69,13 +70,15 @@ async function refresh() {
   const spans = shown ? await spansOf(shown, overview) : [];
   if (verdicts.length < overview.verdicts) await readVerdicts(cells);
   if (performance.now() > fleet.at + FLEET_PERIOD_MS) {
-    fleet = { workers: await read("/v1/workers"), at: performance.now() };
+    const [workers, capacity] = await Promise.all(["/v1/workers", "/v1/capacity"].map(read));
+    fleet = { workers, capacity, at: performance.now() };
   }
 
   $("main").hidden = false;
   showFigures(overview, jobs);
   showJobs(tenants, overview.now, shown, pin);
   showTimeline(shown, spans, overview.now);
+  showCapacity(fleet.capacity, tenants);
   showFleet(fleet.workers);
   showVerdicts(verdicts, overview.now, pin);
   $("#follow").ariaPressed = !pinned;

@@ -57,7 +57,8 @@ impl Machines {
                 continue;
             };
             // One that has lost its key is still paid for.
-            let born = self.folder(worker).join(IDENTITY_FILE).metadata().and_then(|it| it.modified());
+            let born =
+                self.folder(worker).join(IDENTITY_FILE).metadata().and_then(|it| it.modified());
             all.push((worker, born.map_or(Duration::MAX, |it| it.elapsed().unwrap_or_default())));
         }
         Ok(all)
@@ -76,12 +77,14 @@ impl Machines {
 
     /// Keeps the key, since pay goes to its address. Subfolders are a local worker's cache.
     pub fn retire(&self, worker: Address) -> Result<()> {
-        for entry in fs::read_dir(self.folder(worker))?.flatten() {
+        let kept = self.stopped.join(worker.to_string());
+        fs::rename(self.folder(worker), &kept)?;
+        for entry in fs::read_dir(kept)?.flatten() {
             if entry.file_type()?.is_dir() {
                 fs::remove_dir_all(entry.path())?;
             }
         }
-        Ok(fs::rename(self.folder(worker), self.stopped.join(worker.to_string()))?)
+        Ok(())
     }
 }
 
@@ -176,7 +179,9 @@ fn settle(
         (Order::Stop(_), Err(error)) => tracing::warn!(%worker, "cannot stop: {error:#}"),
         (Order::Stop(_), Ok(())) => match machines.retire(worker) {
             Ok(()) => tracing::info!(%worker, "stopped"),
-            Err(error) => tracing::warn!(%worker, "stopped, but still on record: {error:#}"),
+            Err(error) => {
+                tracing::warn!(%worker, "stopped, but cannot put its folder away: {error:#}")
+            }
         },
     }
     match order {

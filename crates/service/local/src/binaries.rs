@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 /// The name of the lab's binary.
 pub const LAB: &str = "shardproof-lab";
 /// The subcommands that are run with it, and not with `shardproof`.
-pub const LAB_COMMANDS: [&str; 11] = [
+pub const LAB_COMMANDS: [&str; 12] = [
     "demo",
     "bench",
     "bench-blame",
@@ -14,6 +14,7 @@ pub const LAB_COMMANDS: [&str; 11] = [
     "pact",
     "simulate",
     "simulate-fleet",
+    "simulate-autoscale",
     "campaign",
     "fused-coordinator",
     "underpayer",

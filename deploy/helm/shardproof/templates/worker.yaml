@@ -1,4 +1,5 @@
-{{- if gt (int .Values.worker.replicas) 0 }}
+{{- $scales := gt (int .Values.worker.maxReplicas) 0 }}
+{{- if or $scales (gt (int .Values.worker.replicas) 0) }}
 {{- if not .Values.openAdmission }}{{ fail "workers inside the cluster need openAdmission" }}{{ end }}
 {{- $labels := printf "{ %s, app.kubernetes.io/component: worker }" (include "shardproof.labels" .) }}
 {{- $gateways := list }}
@@ -9,7 +10,9 @@ apiVersion: apps/v1
 kind: Deployment
 metadata: { name: {{ .Release.Name }}-worker, labels: {{ $labels }} }
 spec:
+  {{- if not $scales }}
   replicas: {{ .Values.worker.replicas }}
+  {{- end }}
   selector: { matchLabels: {{ $labels }} }
   template:
     metadata: { labels: {{ $labels }} }
@@ -26,6 +29,9 @@ spec:
             - { name: SHARDPROOF_WORKER_DIR, value: /var/lib/shardproof }
             - { name: SHARDPROOF_CA, value: /etc/shardproof/ca.pem }
             - { name: SHARDPROOF_LOG_FORMAT, value: json }
+            {{- with .Values.worker.threads }}
+            - { name: SHARDPROOF_THREADS, value: {{ . | int | quote }} }
+            {{- end }}
           resources: {{ toJson .Values.worker.resources }}
           volumeMounts:
             - { name: data, mountPath: /var/lib/shardproof }
@@ -33,4 +39,26 @@ spec:
       volumes:
         - { name: data, emptyDir: {} }
         - { name: config, secret: { secretName: {{ .Values.configSecret | quote }}, items: [{ key: ca.pem, path: ca.pem }] } }
+{{- if $scales }}
+{{- if not .Values.worker.threads }}{{ fail "worker.maxReplicas needs worker.threads" }}{{ end }}
+{{- if gt (int .Values.worker.replicas) (int .Values.worker.maxReplicas) }}{{ fail "worker.replicas is above worker.maxReplicas" }}{{ end }}
+---
+apiVersion: autoscaling/v2
+kind: HorizontalPodAutoscaler
+metadata: { name: {{ .Release.Name }}-worker, labels: {{ $labels }} }
+spec:
+  scaleTargetRef: { apiVersion: apps/v1, kind: Deployment, name: {{ .Release.Name }}-worker }
+  minReplicas: {{ max 1 (int .Values.worker.replicas) }}
+  maxReplicas: {{ int .Values.worker.maxReplicas }}
+  metrics:
+    # Kubernetes adds up the series, one for each cell.
+    - type: External
+      external:
+        metric: { name: shardproof_wanted_cores, selector: { matchLabels: {{ toJson .Values.worker.metricLabels }} } }
+        target: { type: AverageValue, averageValue: {{ .Values.worker.threads | int | quote }} }
+  behavior:
+    scaleUp: { policies: [{ type: Pods, value: {{ int .Values.worker.maxReplicas }}, periodSeconds: 15 }] }
+    # A new leader needs 90 s to learn the load.
+    scaleDown: { stabilizationWindowSeconds: 120 }
+{{- end }}
 {{- end }}

@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use shardproof_capacity::{Forecast, Load, Sizing};
 use shardproof_protocol::Address;
-use shardproof_protocol::api::{ApiError, Capacity, Confidence, Drain, Drained, ErrorCode, ReadyWorker};
+use shardproof_protocol::api::{
+    ApiError, Capacity, Confidence, Drain, Drained, ErrorCode, ReadyWorker,
+};
 
 use super::Fleet;
 use crate::{
@@ -58,15 +60,17 @@ impl Fleet {
     pub fn capacity(&self) -> Capacity {
         let ready = self.scheduler.workers().filter(|it| it.is_responsive && !it.is_draining);
         let ready = BTreeMap::from_iter(ready.map(|it| (it.address, it)));
-        let mut threads = Vec::from_iter(ready.values().filter(|it| it.is_proven).map(|it| it.threads));
+        let mut threads =
+            Vec::from_iter(ready.values().filter(|it| it.is_proven).map(|it| it.threads));
         threads.sort_unstable();
         let usual = threads.get(threads.len().saturating_sub(1) / 2).map_or(u32::MAX, |it| *it);
         let spared = self.scheduler.sparest().into_iter().filter_map(|it| ready.get(&it.address));
-        let workers = spared.filter(|it| !self.banned.contains(&it.address)).map(|it| ReadyWorker {
-            address: it.address,
-            cores: it.threads.min((f64::from(usual) * it.speed.max(1.0)).round() as u32),
-            proven: it.is_proven,
-        });
+        let workers =
+            spared.filter(|it| !self.banned.contains(&it.address)).map(|it| ReadyWorker {
+                address: it.address,
+                cores: it.threads.min((f64::from(usual) * it.speed.max(1.0)).round() as u32),
+                proven: it.is_proven,
+            });
         let (workers, forecast) = (Vec::from_iter(workers), &self.supply.forecast);
         Capacity {
             wanted_cores: forecast.wanted_cores(),

@@ -21,10 +21,11 @@ macro_rules! asset {
     };
 }
 
-const FILES: [(&str, &str, &str); 12] = [
+const FILES: [(&str, &str, &str); 13] = [
     ("/dashboard", "text/html", include_str!("../../dashboard/index.html")),
     asset!("icon.svg", "image/svg+xml"),
     asset!("style.css", "text/css"),
+    asset!("capacity.js", SCRIPT),
     asset!("chart.js", SCRIPT),
     asset!("display.js", SCRIPT),
     asset!("fleet.js", SCRIPT),

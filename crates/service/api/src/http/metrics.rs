@@ -78,7 +78,11 @@ async fn cell(node: &Node) -> Families {
     Ok(page)
 }
 
-fn singles(all: &Overview, workers: &[WorkerStatus], capacity: &Capacity) -> Vec<(&'static str, &'static str, f64)> {
+fn singles(
+    all: &Overview,
+    workers: &[WorkerStatus],
+    capacity: &Capacity,
+) -> Vec<(&'static str, &'static str, f64)> {
     let outstanding = workers.iter().map(|worker| u64::from(worker.outstanding)).sum();
     let counts = [
         ("epoch", "Grows with each term of leadership.", all.epoch),

@@ -116,7 +116,8 @@ impl Api {
             |why: String| refuse(ErrorCode::Unavailable, format!("cell {cell}: {why}"));
         let front = self.front.upgrade().ok_or_else(|| unavailable("it is stopping".into()))?;
         let separator = if path.contains('?') { '&' } else { '?' };
-        let mut call = Request::builder().method(method).uri(format!("{path}{separator}cell={cell}"));
+        let mut call =
+            Request::builder().method(method).uri(format!("{path}{separator}cell={cell}"));
         if let Some(token) = headers.get(AUTHORIZATION) {
             call = call.header(AUTHORIZATION, token);
         }

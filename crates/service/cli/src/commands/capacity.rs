@@ -17,8 +17,13 @@ pub fn run(args: Args, output: Output) -> Result<Outcome> {
     let doubt = if *confidence == Confidence::Settled { "" } else { " (still learning the load)" };
     let line = |TenantDemand { tenant, wanted_cores, queued_core_seconds, limited, .. }: &_| {
         let limit = if *limited { ", at its limit" } else { "" };
-        format!("{tenant}: {wanted_cores:.1} cores{limit}, {queued_core_seconds:.0} core-seconds queued")
+        format!(
+            "{tenant}: {wanted_cores:.1} cores{limit}, {queued_core_seconds:.0} core-seconds queued"
+        )
     };
     let tenants = lines(tenants, "no tenant has had a job", line);
-    output.yes(&capacity, format!("cores: {wanted_cores} wanted{doubt}, {present_cores} present\n{tenants}"))
+    output.yes(
+        &capacity,
+        format!("cores: {wanted_cores} wanted{doubt}, {present_cores} present\n{tenants}"),
+    )
 }

@@ -32,7 +32,12 @@ pub struct Args {
     #[arg(long)]
     dir: PathBuf,
     /// [default: 8, or 1 with --autoscale]
-    #[arg(long, default_value_t = 8, default_value_if("autoscale", clap::builder::ArgPredicate::IsPresent, "1"), hide_default_value = true)]
+    #[arg(
+        long,
+        default_value_t = 8,
+        default_value_if("autoscale", clap::builder::ArgPredicate::IsPresent, "1"),
+        hide_default_value = true
+    )]
     workers: usize,
     /// Start and stop more workers as demand changes, up to so many in all.
     #[arg(long, value_name = "WORKERS")]
@@ -104,7 +109,8 @@ async fn serve(args: Args, output: Output) -> Result<Outcome> {
     let mut plan = ClusterConfig::new(&binary, &dir, setup, vec![TENANT.into()]);
     (plan.coordinators, plan.cells) = (args.coordinators, args.cells);
     // A process starts at once, but a shorter span would follow every single job.
-    let start = args.autoscale.map(|_| ["--worker-start", "5", "--queue-time", "5"].map(String::from));
+    let start =
+        args.autoscale.map(|_| ["--worker-start", "5", "--queue-time", "5"].map(String::from));
     plan.coordinator_command.extend(start.into_iter().flatten());
     plan.coordinator_command.extend(args.coordinator_flags);
     let threads = std::thread::available_parallelism()?.get() / most.max(1);

@@ -1,5 +1,6 @@
 //! What operators and markets see of a cluster of real processes.
 
+mod autoscale;
 mod cells;
 #[path = "../common/mod.rs"]
 mod common;

@@ -79,8 +79,9 @@ async fn metrics_and_logs_tell_what_happened() {
         sample(&page, "oldest_job_age_seconds") + sample(&page, "next_deadline_seconds");
     assert!((allowance - 6.0 * 3600.0).abs() < 0.005, "{allowance}");
 
-    let read = |path| fs::read_to_string(in_repository(path)).unwrap();
-    let rules = ["deploy/alerts.yml", "deploy/grafana.json"].map(read).concat();
+    let read = |path: String| fs::read_to_string(in_repository(&path)).unwrap();
+    let rules = ["alerts.yml", "grafana.json", "helm/shardproof/templates/worker.yaml"];
+    let rules = rules.map(|name| read(format!("deploy/{name}"))).concat();
     let words = rules.split(|c: char| !c.is_ascii_alphanumeric() && c != '_');
     for metric in words.filter(|word| word.starts_with("shardproof_")) {
         let is_sample = |line: &str| line.split([' ', '{']).next() == Some(metric);

@@ -109,7 +109,8 @@ impl Capacity {
         workers.sort_by_key(|(place, _)| *place);
         // A worker that is moving may be in two cells.
         let mut seen = BTreeSet::new();
-        self.workers = workers.into_iter().map(|it| it.1).filter(|it| seen.insert(it.address)).collect();
+        self.workers =
+            workers.into_iter().map(|it| it.1).filter(|it| seen.insert(it.address)).collect();
         self.present_cores = self.workers.iter().map(|it| u64::from(it.cores)).sum();
         self.tenants.sort_by(|a, b| a.tenant.cmp(&b.tenant));
         self

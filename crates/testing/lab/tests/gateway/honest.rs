@@ -1,10 +1,12 @@
 //! A real worker joins, fetches, follows the leader and leaves.
 
+use std::time::Duration;
+
 use shardproof_lab::stores::Stores;
-use shardproof_protocol::{Order, Report};
+use shardproof_protocol::{Dropped, Hello, Order, Report};
 use shardproof_store::Blobs;
-use shardproof_worker::Departure;
 use shardproof_worker::fixture::{RUN, digests};
+use shardproof_worker::{Action, Core, Departure, Event, Logic};
 
 use crate::patiently;
 use crate::rig::{Coordinator, STORE, Site, filled, wires};
@@ -31,6 +33,46 @@ async fn a_worker_drains_and_comes_back_with_its_identity_and_its_keys() {
     .await;
 }
 
+/// It says `Prefetched` as it begins a request, and never ends one.
+struct Endless(Core);
+
+impl Logic for Endless {
+    fn hello(&self) -> Hello {
+        self.0.hello()
+    }
+
+    fn handle(&mut self, now: Duration, event: Event) -> Vec<Action> {
+        let hold = |action| match action {
+            Action::Compute(_) => Action::Report(Report::Prefetched),
+            other => other,
+        };
+        self.0.handle(now, event).into_iter().map(hold).collect()
+    }
+}
+
+#[tokio::test]
+async fn a_worker_hands_back_its_queue_and_leaves_within_its_notice_whatever_it_has_in_hand() {
+    patiently(async {
+        let site = Site::new();
+        let coordinator = Coordinator::start(site.open_admission()).await;
+        let mut joins = coordinator.lead(1);
+        let worker = site.wrapped_worker(&[&coordinator], Duration::from_millis(200), Endless);
+        let mut session = joins.recv().await.unwrap();
+        session.assign(&wires(0)).await;
+        assert_eq!(session.report().await, Some(Report::Prefetched));
+        session.assign(&wires(1)).await;
+        session.orders.send(Order::Ping).await.unwrap();
+        assert_eq!(session.report().await, Some(Report::Pong));
+
+        worker.drain.send(()).unwrap();
+        assert_eq!(session.report().await, Some(Report::Draining));
+        let queued = Report::Dropped { request: wires(1).digest(), why: Dropped::Draining };
+        assert_eq!((session.report().await, session.report().await), (Some(queued), None));
+        assert_eq!(worker.departure.await.unwrap(), Departure::Drained);
+    })
+    .await;
+}
+
 #[tokio::test]
 async fn a_worker_follows_the_latest_term_while_older_leaders_hold_on() {
     patiently(async {
@@ -45,7 +87,7 @@ async fn a_worker_follows_the_latest_term_while_older_leaders_hold_on() {
         let mut after = new_joins.recv().await.unwrap();
         assert_eq!((before.report().await, &after.hello.chunks), (None, &vec![(RUN, 0)]));
         // The old leader goes on offering its term each time that the worker dials it.
-        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+        tokio::time::sleep(Duration::from_secs(1)).await;
         after.expect_truth(&wires(1)).await;
         assert!(old_joins.is_empty() && new_joins.is_empty());
     })

@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 use std::sync::{Arc, LazyLock};
+use std::time::Duration;
 
 use async_trait::async_trait;
 use shardproof_circuit::generate::Kind;
@@ -15,7 +16,7 @@ use shardproof_prover::Query;
 use shardproof_prover::fixture::Fixture;
 use shardproof_store::Blobs;
 use shardproof_worker::fixture::{Dialer, Line, ROOMY, Store, read_authorities, request};
-use shardproof_worker::{Config, Departure};
+use shardproof_worker::{Config, Core, Departure, Logic};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinHandle;
 
@@ -86,15 +87,25 @@ impl Site {
     }
 
     pub fn worker(&self, coordinators: &[&Coordinator]) -> Worker {
+        self.wrapped_worker(coordinators, Duration::from_secs(600), |core| core)
+    }
+
+    pub fn wrapped_worker<L: Logic + Send + Sync + 'static>(
+        &self,
+        coordinators: &[&Coordinator],
+        notice: Duration,
+        wrap: fn(Core) -> L,
+    ) -> Worker {
         let config = Config {
             dir: self.dir.path().join("worker"),
             coordinators: coordinators.iter().map(|each| each.url.clone()).collect(),
             ca: self.credentials.file(CA),
             ticket: None,
             limits: ROOMY,
+            notice,
         };
         let (drain, drained) = oneshot::channel();
-        let running = shardproof_worker::run(config, |core| core, async { drop(drained.await) });
+        let running = shardproof_worker::run(config, wrap, async { drop(drained.await) });
         Worker { drain, departure: tokio::spawn(async { running.await.unwrap() }) }
     }
 }

@@ -11,6 +11,7 @@ mod pact;
 mod rogue;
 mod sibling;
 mod simulate;
+mod simulate_autoscale;
 mod simulate_fleet;
 mod underpayer;
 
@@ -28,6 +29,7 @@ enum Command {
     Pact(pact::Args),
     Simulate(simulate::Args),
     SimulateFleet(simulate_fleet::Args),
+    SimulateAutoscale(simulate_autoscale::Args),
     Campaign(campaign::Args),
     #[command(hide = true)]
     FusedCoordinator(fused_coordinator::Args),
@@ -46,6 +48,7 @@ fn main() -> ExitCode {
         Command::Pact(args) => pact::run(args),
         Command::Simulate(args) => simulate::run(args, output),
         Command::SimulateFleet(args) => simulate_fleet::run(args, output),
+        Command::SimulateAutoscale(args) => simulate_autoscale::run(args, output),
         Command::Campaign(args) => campaign::run(args, output),
         Command::FusedCoordinator(args) => fused_coordinator::run(args, output),
         Command::Underpayer(args) => underpayer::run(args, output),

@@ -24,11 +24,11 @@ const GATES: u64 = 1 << 9;
 const TENANTS: [&str; 4] = ["north", "south", "east", "west"];
 
 /// A service with a tenant in each cell.
-struct Service {
-    cluster: Cluster,
-    operator: Client,
-    tenants: Vec<Tenant>,
-    folder: Folder,
+pub struct Service {
+    pub cluster: Cluster,
+    pub operator: Client,
+    pub tenants: Vec<Tenant>,
+    pub folder: Folder,
 }
 
 impl Service {
@@ -36,7 +36,7 @@ impl Service {
         Self::start_with(cells, workers, |_| ()).await
     }
 
-    async fn start_with(
+    pub async fn start_with(
         cells: u32,
         workers: usize,
         adjust: impl FnOnce(&mut ClusterConfig),
@@ -82,7 +82,7 @@ impl Service {
     }
 
     /// Returns at the acknowledgement.
-    async fn submit(&self, cell: u32, number: u64) {
+    pub async fn submit(&self, cell: u32, number: u64) {
         let Tenant { client, circuit, batches, .. } = &self.tenants[cell as usize];
         let batch = batches.numbered(number, 1, &self.folder.path("")).unwrap();
         client
@@ -96,17 +96,17 @@ impl Service {
         until("a receipt", async || feed.receipts(0).await.unwrap().len() == count).await;
     }
 
-    fn token(&self) -> String {
+    pub fn token(&self) -> String {
         self.cluster.credentials.operator(&[]).unwrap().token
     }
 
-    async fn get(&self, path: &str) -> (u16, String) {
+    pub async fn get(&self, path: &str) -> (u16, String) {
         get(&self.cluster.coordinators[0], path, &self.token()).await
     }
 
     /// Runs a command that calls the service, as the operator.
     #[track_caller]
-    fn call(&self, status: i32, command: &str) -> Value {
+    pub fn call(&self, status: i32, command: &str) -> Value {
         let (url, token) = (&self.cluster.urls()[0], self.token());
         self.folder.run(status, &format!("{command} --url {url} --token {token} --cache cache"))
     }
