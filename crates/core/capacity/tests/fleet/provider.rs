@@ -89,7 +89,7 @@ fn a_draining_machine_is_taken_back_before_another_is_started() {
     let starts = world.starts;
     assert_eq!(world.ready().len(), 0);
     world.submit("a", 100.0);
-    world.run(20);
+    world.run(40);
     assert_eq!((world.starts, world.tenant("a").jobs.len()), (starts, 0));
 }
 

@@ -159,7 +159,7 @@ pub fn follow(tide: &Tide) -> Result<Bill> {
             let (proved, proof) = mpsc::channel();
             let job = world.next_job(TENANTS[tenant], began + due, chunks, UPLOAD, &proved);
             world.at(began + due, |world| world.open(job.polled_every(POLL)));
-            jobs.extend((due >= WARMUP).then_some(proof));
+            jobs.push((due, proof));
         }
         tide.outage_at.into_iter().for_each(|second| world.plan_outage(from + second * SECOND));
         world.run_until(|world| world.now >= from)?;
@@ -167,7 +167,7 @@ pub fn follow(tide: &Tide) -> Result<Bill> {
         world.run_until(|world| world.now >= to)?;
         let useful = (world.fleet.useful - before) * u64::from(CORES.get());
         world.await_proofs(to, mpsc::channel().1)?;
-        let took = Vec::from_iter(jobs.iter().flat_map(|proof| Some(proof.try_recv().ok()?.0)));
+        let took = Vec::from_iter(jobs.iter().filter(|it| it.0 >= WARMUP).flat_map(|it| Some(it.1.try_recv().ok()?.0)));
         let bill = world.bill(from, to, useful, took);
         world.finish()?;
         Ok(Bill { verdicts: world.tally.verdicts, ..bill })
