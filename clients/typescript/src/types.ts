@@ -36,6 +36,25 @@ export interface components {
             /** @description The BLAKE3 hash of the file. */
             digest: string;
         };
+        /** @description The cores that the service wants, and those that it has. */
+        Capacity: {
+            /** @description How far to trust these figures. */
+            confidence: components["schemas"]["Confidence"];
+            /**
+             * Format: int64
+             * @description Those of the workers that are ready.
+             */
+            present_cores: number;
+            /** @description Those that have had a job under their cell's present leader. */
+            tenants: components["schemas"]["TenantDemand"][];
+            /**
+             * Format: int64
+             * @description In all, those that are present included.
+             */
+            wanted_cores: number;
+            /** @description Those that are ready, the best spared first. */
+            workers: components["schemas"]["ReadyWorker"][];
+        };
         /** @description How many cells a service is to have. */
         CellCount: {
             /**
@@ -109,10 +128,30 @@ export interface components {
             slots?: number;
         };
         /**
+         * @description How much the leaders know. Of several cells, the one that knows least counts.
+         * @enum {string}
+         */
+        Confidence: "gathering" | "learning" | "settled";
+        /**
          * @description What became of a request, for the purpose of pay.
          * @enum {string}
          */
         Credit: "used" | "used_hedge" | "spare" | "redone" | "late" | "forfeited" | "unchecked";
+        /** @description Asks that some workers get no new work. */
+        Drain: {
+            /**
+             * Format: int32
+             * @description For how long, up to an hour. Zero puts them back to work.
+             */
+            seconds: number;
+            /** @description At most 16,384. They need not be connected. */
+            workers: string[];
+        };
+        /** @description The answer to a drain. */
+        Drained: {
+            /** @description Those of its workers for which no job waits, and which can be stopped now. */
+            idle: string[];
+        };
         /**
          * @description Stable codes. [`ErrorCode::is_transient`] separates "try again" from bad input.
          * @enum {string}
@@ -440,6 +479,18 @@ export interface components {
              */
             witnesses?: number;
         };
+        /** @description A worker that can be given requests. */
+        ReadyWorker: {
+            /** @description Its identity. */
+            address: string;
+            /**
+             * Format: int32
+             * @description The threads that it claims, as far as its measured speed bears them out.
+             */
+            cores: number;
+            /** @description Whether its work has gone into a verified proof. */
+            proven: boolean;
+        };
         /** @description Who did what in one run of a job. A run has one receipt, however often coordinators crash. */
         Receipt: {
             /**
@@ -637,6 +688,33 @@ export interface components {
             /** @description Acknowledged: the job is durable. */
             job: components["schemas"]["JobStatus"];
         };
+        /** @description One tenant's part in the demand. */
+        TenantDemand: {
+            /** @description Whether it needs more cores than it is granted. */
+            limited: boolean;
+            /**
+             * Format: double
+             * @description The cores that its recent jobs would keep busy.
+             */
+            load_cores: number;
+            /**
+             * Format: double
+             * @description What its live jobs still need.
+             */
+            queued_core_seconds: number;
+            /**
+             * Format: int64
+             * @description The time in which the operator has promised each proof.
+             */
+            target_ms?: number | null;
+            /** @description Its name. */
+            tenant: string;
+            /**
+             * Format: double
+             * @description What it would want by itself. Tenants with targets share some of theirs.
+             */
+            wanted_cores: number;
+        };
         /** @description Who worked on a job when, as the present leader saw it. Kept for recent jobs only. */
         Timeline: {
             /** @description In the order in which they were sent. */
@@ -794,10 +872,14 @@ export interface components {
 export type ApiError = components['schemas']['ApiError'];
 export type Binary = components['schemas']['Binary'];
 export type CalculatorInfo = components['schemas']['CalculatorInfo'];
+export type Capacity = components['schemas']['Capacity'];
 export type CellCount = components['schemas']['CellCount'];
 export type CellStatus = components['schemas']['CellStatus'];
 export type CircuitInfo = components['schemas']['CircuitInfo'];
+export type Confidence = components['schemas']['Confidence'];
 export type Credit = components['schemas']['Credit'];
+export type Drain = components['schemas']['Drain'];
+export type Drained = components['schemas']['Drained'];
 export type ErrorCode = components['schemas']['ErrorCode'];
 export type Failure = components['schemas']['Failure'];
 export type FailureCode = components['schemas']['FailureCode'];
@@ -814,6 +896,7 @@ export type Overview = components['schemas']['Overview'];
 export type Pack = components['schemas']['Pack'];
 export type ProofPage = components['schemas']['ProofPage'];
 export type PublishedProof = components['schemas']['PublishedProof'];
+export type ReadyWorker = components['schemas']['ReadyWorker'];
 export type Receipt = components['schemas']['Receipt'];
 export type ReceiptLine = components['schemas']['ReceiptLine'];
 export type Registration = components['schemas']['Registration'];
@@ -825,6 +908,7 @@ export type SlicedWitness = components['schemas']['SlicedWitness'];
 export type Span = components['schemas']['Span'];
 export type SpanOutcome = components['schemas']['SpanOutcome'];
 export type Submission = components['schemas']['Submission'];
+export type TenantDemand = components['schemas']['TenantDemand'];
 export type Timeline = components['schemas']['Timeline'];
 export type Turn = components['schemas']['Turn'];
 export type UploadStatus = components['schemas']['UploadStatus'];

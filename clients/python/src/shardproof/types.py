@@ -114,10 +114,42 @@ class CircuitInfo(TypedDict):
     """
 
 
+Confidence: TypeAlias = Literal["gathering", "learning", "settled"]
+"""
+How much the leaders know. Of several cells, the one that knows least counts.
+"""
+
+
 Credit: TypeAlias = Literal["used", "used_hedge", "spare", "redone", "late", "forfeited", "unchecked"]
 """
 What became of a request, for the purpose of pay.
 """
+
+
+class Drain(TypedDict, closed=True):
+    """
+    Asks that some workers get no new work.
+    """
+
+    seconds: int
+    """
+    For how long, up to an hour. Zero puts them back to work.
+    """
+    workers: list[str]
+    """
+    At most 16,384. They need not be connected.
+    """
+
+
+class Drained(TypedDict):
+    """
+    The answer to a drain.
+    """
+
+    idle: list[str]
+    """
+    Those of its workers for which no job waits, and which can be stopped now.
+    """
 
 
 ErrorCode: TypeAlias = Literal["bad_request", "incompatible_version", "unauthenticated", "forbidden", "not_found", "too_large", "conflict", "forked", "not_published", "not_leader", "queue_full", "unavailable"]
@@ -404,6 +436,25 @@ class PublishedProof(TypedDict):
     """
 
 
+class ReadyWorker(TypedDict):
+    """
+    A worker that can be given requests.
+    """
+
+    address: str
+    """
+    Its identity.
+    """
+    cores: int
+    """
+    The threads that it claims, as far as its measured speed bears them out.
+    """
+    proven: bool
+    """
+    Whether its work has gone into a verified proof.
+    """
+
+
 class ReceiptLine(TypedDict):
     """
     One request to one worker.
@@ -558,6 +609,37 @@ SpanOutcome: TypeAlias = Literal["pending", "answered", "overtaken", "lost", "li
 """
 What became of a request.
 """
+
+
+class TenantDemand(TypedDict):
+    """
+    One tenant's part in the demand.
+    """
+
+    limited: bool
+    """
+    Whether it needs more cores than it is granted.
+    """
+    load_cores: float
+    """
+    The cores that its recent jobs would keep busy.
+    """
+    queued_core_seconds: float
+    """
+    What its live jobs still need.
+    """
+    target_ms: NotRequired[int | None]
+    """
+    The time in which the operator has promised each proof.
+    """
+    tenant: str
+    """
+    Its name.
+    """
+    wanted_cores: float
+    """
+    What it would want by itself. Tenants with targets share some of theirs.
+    """
 
 
 class Turn(TypedDict):
@@ -773,6 +855,33 @@ class ApiError(TypedDict):
     retry_after_ms: NotRequired[int | None]
     """
     How long to wait before calling again.
+    """
+
+
+class Capacity(TypedDict):
+    """
+    The cores that the service wants, and those that it has.
+    """
+
+    confidence: Confidence
+    """
+    How far to trust these figures.
+    """
+    present_cores: int
+    """
+    Those of the workers that are ready.
+    """
+    tenants: list[TenantDemand]
+    """
+    Those that have had a job under their cell's present leader.
+    """
+    wanted_cores: int
+    """
+    In all, those that are present included.
+    """
+    workers: list[ReadyWorker]
+    """
+    Those that are ready, the best spared first.
     """
 
 

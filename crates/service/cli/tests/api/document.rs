@@ -136,6 +136,9 @@ async fn every_operation_succeeds_as_documented() {
     assert_eq!(service.call("alice", "POST /v1/revocations", &*revocation).await.status, 403);
     service.call("operator", "PUT /v1/cells", r#"{"count": 1}"#).await.ok();
     service.call("market", "POST /v1/revocations", revocation).await.ok();
+    service.get("market", "/v1/capacity").await.ok();
+    let drain = json!({ "workers": [format!("0x{:040}", 0)], "seconds": 1 }).to_string();
+    service.call("market", "POST /v1/drains", drain).await.ok();
     check_feeds(&service).await;
 
     let sum = service.register_sum("alice").await;
