@@ -19,7 +19,9 @@ async fn each_operation_admits_only_its_roles() {
             None => continue,
             Some("cells") if method != "GET" => "operator",
             Some("verdicts" | "evidence" | "cells") => "alice operator market",
-            Some("workers" | "receipts" | "revocations") => "operator market",
+            Some("workers" | "receipts" | "revocations" | "capacity" | "drains") => {
+                "operator market"
+            }
             Some("overview" | "tenants") => "operator",
             Some("batches" | "proofs" | "events") if method == "GET" => "alice operator",
             Some(_) => "alice",

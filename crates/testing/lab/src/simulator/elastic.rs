@@ -167,7 +167,9 @@ pub fn follow(tide: &Tide) -> Result<Bill> {
         world.run_until(|world| world.now >= to)?;
         let useful = (world.fleet.useful - before) * u64::from(CORES.get());
         world.await_proofs(to, mpsc::channel().1)?;
-        let took = Vec::from_iter(jobs.iter().filter(|it| it.0 >= WARMUP).flat_map(|it| Some(it.1.try_recv().ok()?.0)));
+        let took = Vec::from_iter(
+            jobs.iter().filter(|it| it.0 >= WARMUP).flat_map(|it| Some(it.1.try_recv().ok()?.0)),
+        );
         let bill = world.bill(from, to, useful, took);
         world.finish()?;
         Ok(Bill { verdicts: world.tally.verdicts, ..bill })
