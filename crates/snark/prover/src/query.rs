@@ -36,18 +36,19 @@ pub enum Query {
     Open { wiring: Wiring, r: Vec<Fr>, lambda: Fr, stage: Stage },
 }
 
-/// The kind of a query.
+/// The kind of a query. Records store its position, so a new one goes last. The numbers give the
+/// order in a proof.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 #[allow(missing_docs, reason = "each is named after its query or stage")]
 pub enum Step {
-    Wires,
-    Lanes,
-    Helper,
-    Rounds,
-    Table,
-    Fold,
-    Open,
+    Wires = 0,
+    Helper = 2,
+    Rounds = 3,
+    Table = 4,
+    Fold = 5,
+    Open = 6,
+    Lanes = 1,
 }
 
 impl Step {
