@@ -212,8 +212,14 @@ impl Core {
     /// These workers have moved to other cells, so neither this leader nor the next waits for them.
     pub fn forget_workers(&mut self, mut workers: Vec<Address>) {
         workers.retain(|&worker| self.fleet.scheduler.forget(worker));
-        let writes = Vec::from_iter(workers.into_iter().map(key::proven).map(Write::Delete));
-        writes.chunks(MAX_WRITES).for_each(|some| self.commit(some.to_vec()));
+        self.record_standing(Vouched { added: Vec::new(), forgotten: workers });
+    }
+
+    /// These have been proven in other cells, each for so many proofs. Those that are here are so now.
+    pub fn adopt_workers(&mut self, workers: Vec<(Address, u64)>) {
+        let vouch = |(worker, age)| Some((worker, self.fleet.scheduler.vouch(worker, age)?));
+        let added = workers.into_iter().filter_map(vouch).collect();
+        self.record_standing(Vouched { added, forgotten: Vec::new() });
     }
 
     /// Does whatever is due, and hands over all that is to be done.
@@ -380,7 +386,8 @@ impl Core {
             Progress(run, effort) => self.ledger.progress(run, effort),
             Proved(run, proved, signers) => {
                 self.ledger.prove(run, &proved);
-                self.vouch_for(signers);
+                let vouched = self.fleet.scheduler.vouch_for(signers);
+                self.record_standing(vouched);
             }
             Failed(run, failure) => self.ledger.fail(run, failure),
             JournalLost(run) => self.ledger.rerun(run),
@@ -402,8 +409,7 @@ impl Core {
         }
     }
 
-    fn vouch_for(&mut self, workers: BTreeSet<Address>) {
-        let Vouched { added, forgotten } = self.fleet.scheduler.vouch_for(workers);
+    fn record_standing(&mut self, Vouched { added, forgotten }: Vouched) {
         let added = added.into_iter().map(|(worker, since)| put(key::proven(worker), &since));
         let writes = added.chain(forgotten.into_iter().map(key::proven).map(Write::Delete));
         writes.collect::<Vec<_>>().chunks(MAX_WRITES).for_each(|some| self.commit(some.to_vec()));

@@ -10,14 +10,16 @@ use serde::{Deserialize, Serialize};
 use shardproof_circuit::Digest;
 use shardproof_protocol::Id;
 use shardproof_store::{Error, Metadata, STORE_COMMIT_BYTES, Term};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
-use super::{Cells, homes::Muster};
+use super::{Cells, plan::Muster, until};
 use crate::records::{Convict, Directory, decode, encode};
-use crate::{Node, ledger::Revoked};
+use crate::{Leader, Node, ledger::Revoked};
 
 const STATUS: &str = "status";
 const READING_PERIOD: Duration = Duration::from_millis(200);
+/// A service of one cell posts nothing. Its standbys look so often whether a second has been added.
+const LONE_READING_PERIOD: Duration = Duration::from_secs(3);
 
 /// What other cells must know of this one. A mark holds all of it before it is posted.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -37,13 +39,12 @@ pub(super) struct Pointer {
     digest: Digest,
 }
 
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(super) struct Status {
     pub register: Pointer,
     /// The epoch and a count. While it changes, the cell has a leader.
     pub beat: (u64, u64),
-    /// `None` until the workers have had time to find a new leader.
-    pub muster: Option<Muster>,
+    pub muster: Muster,
 }
 
 /// One cell's notices, as last read.
@@ -101,9 +102,16 @@ impl Cells {
     pub(super) async fn keep_reading(&self, node: &Node) -> ! {
         let mut known = None;
         loop {
-            if let Ok(Some(posting)) = read(&*node.metadata, known.as_ref()).await {
-                known = Some(posting);
-                self.seats()[node.cell() as usize].posting.clone_from(&known);
+            match read(&*node.metadata, known.as_ref()).await {
+                Ok(Some(posting)) => {
+                    known = Some(posting);
+                    self.seats()[node.cell() as usize].posting.clone_from(&known);
+                }
+                Ok(None) if node.cell() == 0 && known.is_none() => {
+                    let has_listed = || node.leader().ok().filter(Leader::has_listed_a_cell);
+                    drop(timeout(LONE_READING_PERIOD, until(READING_PERIOD, has_listed)).await);
+                }
+                Ok(None) | Err(_) => {}
             }
             sleep(READING_PERIOD).await;
         }

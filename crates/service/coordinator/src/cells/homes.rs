@@ -1,81 +1,41 @@
-//! Which cell each worker serves.
+//! Which of a cell's workers go, when the [`plan`] sends some away.
 //!
-//! A worker's first home follows from its address. From then on only its leader moves it, in two
-//! cases: to even out the cells, and to feed a cell whose jobs get nowhere. All leaders make the same
-//! [`plan`] from the same musters, and each carries out its own part.
-//!
-//! A move is an invitation. The worker stays until the other cell has welcomed it, so one that cannot
-//! reach that coordinator loses no time.
+//! A worker's first home follows from its address, and from then on only its leader moves it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use rand::{SeedableRng, seq::SliceRandom};
+use rand::SeedableRng;
+use rand::seq::{IteratorRandom, SliceRandom};
 use rand_chacha::ChaCha12Rng;
-use serde::{Deserialize, Serialize};
 use shardproof_protocol::Address;
-use shardproof_protocol::api::{ApiError, WorkerState, WorkerStatus};
+use shardproof_protocol::api::{ApiError, Overview, WorkerState, WorkerStatus};
+use shardproof_scheduler::Spare;
 use tokio::time::Instant;
 
+use super::demand::{Demand, Gauge};
+use super::plan::{Muster, Need, Plan, plan};
+use super::travel::Travel;
 use crate::{Leader, step_down::Vitals};
 
-/// A new leader's workers have joined by then, and a move shows in both cells' musters.
+/// A new leader's workers have joined by then, and a starved cell has tried the last that it was fed.
 const SETTLING: Duration = Duration::from_secs(2);
 /// Jobs that ask for nothing new for so long may have only workers that will never answer.
 const STALL: Duration = Duration::from_secs(10);
-
-/// One cell's workers and work.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub(super) struct Muster {
-    /// Those that are connected and responsive.
-    workers: u32,
-    need: Need,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-enum Need {
-    Idle,
-    Busy,
-    /// It has jobs, and no worker or no progress.
-    Starved,
-}
-
-/// The cells to which `own` sends a worker each. A cell with no muster takes no part. It gives up its
-/// last worker only if it is idle, or that has `had_a_turn`.
-fn plan(own: usize, musters: &[Option<Muster>], had_a_turn: bool) -> Vec<u32> {
-    let led = || musters.iter().enumerate().filter_map(|(cell, it)| Some((cell, (*it)?)));
-    let mut counts = BTreeSet::from_iter(led().map(|(cell, it)| (it.workers, cell)));
-    let mut moves = Vec::new();
-    // A difference of an eighth is not worth the keys that a moved worker must fetch.
-    while let Some((&(least, poor), &(most, rich))) = counts.first().zip(counts.last())
-        && most > least + 1 + least / 8
-    {
-        counts.retain(|&(_, cell)| cell != poor && cell != rich);
-        counts.extend([(least + 1, poor), (most - 1, rich)]);
-        moves.push((rich, poor));
-    }
-    let Some(ours) = musters[own] else { return Vec::new() };
-    let mut to = Vec::from_iter(moves.iter().filter(|it| it.0 == own).map(|it| it.1 as u32));
-    let kept = u32::from(ours.need != Need::Idle && !had_a_turn);
-    // In a ring, so that a single worker comes to every cell in turn.
-    for (cell, theirs) in led().filter(|it| it.0 > own).chain(led().filter(|it| it.0 < own)) {
-        let is_fed = moves.iter().any(|it| it.1 == cell);
-        if theirs.need == Need::Starved && !is_fed && to.len() as u32 + kept < ours.workers {
-            to.push(cell as u32);
-        }
-    }
-    to
-}
 
 /// One term's part in that.
 pub(super) struct Homes {
     own: usize,
     rng: ChaCha12Rng,
     began: Instant,
-    sent_at: Instant,
-    /// Those that were invited elsewhere, and have not left yet.
-    invited: BTreeMap<Address, Instant>,
+    looked_at: Instant,
+    fed_at: Instant,
+    gauge: Gauge,
+    travel: Travel,
+    /// Proven workers who are the last to go, however they look. They were drawn at random, and
+    /// whoever comes later cannot take their places.
+    kept: BTreeSet<Address>,
     /// The count of first requests, and when it last grew or there was nothing to ask.
     progress: (u64, Instant),
     /// The count of ended runs when this cell last had no worker.
@@ -83,10 +43,21 @@ pub(super) struct Homes {
 }
 
 impl Homes {
-    pub fn new(own: u32, seed: [u8; 32]) -> Self {
-        let (rng, now) = (ChaCha12Rng::from_seed(seed), Instant::now());
-        let (own, invited) = (own as usize, BTreeMap::new());
-        Self { own, rng, began: now, sent_at: now, invited, progress: (0, now), turn_began: 0 }
+    /// `former` is what the cell's last leader asked for.
+    pub fn new(own: u32, seed: [u8; 32], former: Demand) -> Self {
+        let now = Instant::now();
+        Self {
+            own: own as usize,
+            rng: ChaCha12Rng::from_seed(seed),
+            began: now,
+            looked_at: now,
+            fed_at: now,
+            gauge: Gauge::after(former),
+            travel: Travel::default(),
+            kept: BTreeSet::new(),
+            progress: (0, now),
+            turn_began: 0,
+        }
     }
 
     /// Counts this cell's workers, and sends some away if the `musters` of all cells call for that.
@@ -95,15 +66,44 @@ impl Homes {
         leader: &Leader,
         vitals: &Vitals,
         mut musters: Vec<Option<Muster>>,
-    ) -> Result<Option<Muster>, ApiError> {
-        let look = leader.peek(|it| (it.core.fleet(|fleet| fleet.workers()), it.core.overview()));
-        let (mut workers, all) = look.await?;
-        self.invited.retain(|_, at| at.elapsed() < STALL);
-        let gone = workers.iter().filter(|it| !it.connected).map(|it| it.address);
-        let moved = Vec::from_iter(gone.filter(|it| self.invited.remove(it).is_some()));
-        let connected = workers.iter().filter(|it| it.connected).count();
-        workers.retain(|it| it.connected && it.state == WorkerState::Ready);
+    ) -> Result<Muster, ApiError> {
+        musters[self.own] = None;
+        let vouched = self.travel.expect(self.own as u32, &musters);
+        let look = leader.peek(|driver| {
+            driver.core.adopt_workers(vouched);
+            let all = driver.core.overview();
+            driver.core.fleet(|it| (it.workers(), it.scheduler.sparest(), it.scheduler.outlook(), all))
+        });
+        let (mut workers, mut spares, outlook, all) = look.await?;
+        workers.retain(|it| it.connected);
+        self.travel.follow(&workers, &spares, &musters);
+        let is_deserted = workers.is_empty();
+        workers.retain(|it| it.state == WorkerState::Ready && !self.travel.is_sent(it.address));
+        let ready = BTreeSet::from_iter(workers.iter().map(|it| it.address));
+        spares.retain(|it| ready.contains(&it.address));
 
+        let since_last = std::mem::replace(&mut self.looked_at, Instant::now()).elapsed();
+        let (need, had_a_turn) = self.need(&all, &workers);
+        let demand = self.gauge.read(&outlook, since_last);
+        let can_spare = |it: &Muster| it.workers > u32::from(it.need != Need::Idle);
+        let is_shunned = need != Need::Idle && is_deserted && musters.iter().flatten().any(can_spare);
+        vitals.is_shunned.store(is_shunned, Relaxed);
+
+        if self.began.elapsed() >= SETTLING {
+            musters[self.own] = Some(self.muster(&spares, need, demand));
+            let plan = plan(self.own, &musters, had_a_turn);
+            self.keep(&spares, plan.share);
+            self.carry_out(plan, &mut spares);
+        }
+        let steps = self.travel.take_steps();
+        if !steps.is_empty() {
+            leader.peek(|driver| steps.into_iter().for_each(|it| it.take(&mut driver.core))).await?;
+        }
+        Ok(self.muster(&spares, need, demand))
+    }
+
+    /// With it comes whether the cell's workers have had their turn at its jobs.
+    fn need(&mut self, all: &Overview, workers: &[WorkerStatus]) -> (Need, bool) {
         let (asked, ended) = (all.requests - all.hedges, all.proofs + all.failures);
         let has_jobs = all.jobs_queued + all.jobs_proving > 0;
         if !has_jobs || asked > self.progress.0 {
@@ -118,77 +118,63 @@ impl Homes {
             true => Need::Busy,
             false => Need::Idle,
         };
-        let can_spare = |it: &Muster| it.workers > u32::from(it.need != Need::Idle);
-        musters[self.own] = None;
-        let is_shunned = has_jobs && connected == 0 && musters.iter().flatten().any(can_spare);
-        vitals.is_shunned.store(is_shunned, Relaxed);
-        let muster = Muster { workers: workers.len() as u32, need };
-        musters[self.own] = (self.began.elapsed() >= SETTLING).then_some(muster);
+        let is_stuck = is_stalled && workers.iter().all(|it| it.outstanding == 0);
+        (need, ended > self.turn_began || is_stuck)
+    }
 
-        let mut moves = Vec::new();
-        if self.sent_at.elapsed() >= SETTLING {
-            let is_stuck = is_stalled && workers.iter().all(|it| it.outstanding == 0);
-            let to = plan(self.own, &musters, ended > self.turn_began || is_stuck);
-            moves.extend(self.leaving_order(workers).into_iter().zip(to));
+    fn muster(&self, spares: &[Spare], need: Need, demand: Demand) -> Muster {
+        let movable = |is_proven| {
+            let all = spares.iter().filter(|it| it.age.is_some() == is_proven);
+            all.filter(|it| !self.travel.has_refused(it.address)).count() as u32
+        };
+        let mut threads = Vec::from_iter(spares.iter().filter_map(|it| it.age.and(Some(it.threads))));
+        threads.sort_unstable();
+        Muster {
+            is_settled: self.began.elapsed() >= SETTLING,
+            workers: spares.len() as u32,
+            movable: [false, true].map(movable),
+            threads: threads.get(threads.len() / 2).copied(),
+            need,
+            demand,
+            passes: self.travel.passes(),
         }
-        if !moves.is_empty() {
-            self.sent_at = Instant::now();
-            self.invited.extend(moves.iter().map(|&(worker, _)| (worker, self.sent_at)));
+    }
+
+    /// Keeps half of the cell's share.
+    fn keep(&mut self, spares: &[Spare], share: f64) {
+        let count = 1.max((share / 2.0) as usize);
+        let proven = spares.iter().filter(|it| it.age.is_some()).map(|it| it.address);
+        let (kept, others): (Vec<_>, Vec<_>) = proven.partition(|it| self.kept.contains(it));
+        let more = others.into_iter().sample(&mut self.rng, count.saturating_sub(kept.len()));
+        self.kept = kept.into_iter().sample(&mut self.rng, count).into_iter().chain(more).collect();
+    }
+
+    /// `spares` has the best spared first, and loses those that are sent.
+    fn carry_out(&mut self, Plan { lent, fed, .. }: Plan, spares: &mut Vec<Spare>) {
+        for (is_proven, cells) in [false, true].into_iter().zip(lent) {
+            for to in BTreeSet::from_iter(&cells) {
+                let may_go =
+                    |it: &&Spare| it.age.is_some() == is_proven && self.travel.may_lend(it.address);
+                let mut going = Vec::from_iter(spares.iter().filter(may_go).copied());
+                // One that came from there probably has that cell's keys.
+                going.sort_by_key(|&Spare { address, .. }| {
+                    let is_suspect = self.travel.has_ever_refused(address);
+                    (!is_suspect, self.kept.contains(&address), !self.travel.came_from(address, *to))
+                });
+                going.truncate(cells.iter().filter(|it| *it == to).count());
+                going.into_iter().for_each(|it| self.travel.send(it, *to, false));
+            }
         }
-        if !moves.is_empty() || !moved.is_empty() {
-            let act = leader.peek(|driver| {
-                driver.core.forget_workers(moved);
-                driver.core.fleet(|it| moves.into_iter().for_each(|(who, to)| it.invite(who, to)));
+        if !fed.is_empty() && self.fed_at.elapsed() >= SETTLING {
+            self.fed_at = Instant::now();
+            let staying = spares.iter().filter(|it| !self.travel.is_sent(it.address));
+            let mut going = Vec::from_iter(staying.copied());
+            going.shuffle(&mut self.rng);
+            going.sort_by_key(|&Spare { address, age, .. }| {
+                (self.travel.has_refused(address), self.kept.contains(&address), age.is_none())
             });
-            act.await?;
+            going.into_iter().zip(fed).for_each(|(it, to)| self.travel.send(it, to, true));
         }
-        Ok(musters[self.own])
-    }
-
-    /// At random, so that no worker chooses its tenants. Idle ones go first, and those that have
-    /// ignored an invitation last. One proven worker is the last to go of all.
-    fn leaving_order(&mut self, mut workers: Vec<WorkerStatus>) -> Vec<Address> {
-        workers.shuffle(&mut self.rng);
-        let kept = workers.iter().find(|it| it.proven).map(|it| it.address);
-        workers.sort_by_key(|it| {
-            (self.invited.contains_key(&it.address), Some(it.address) == kept, it.outstanding > 0)
-        });
-        workers.into_iter().map(|it| it.address).collect()
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::{Need::*, *};
-
-    fn plans(cells: &[(u32, Need)], had_a_turn: bool) -> Vec<Vec<u32>> {
-        let musters =
-            Vec::from_iter(cells.iter().map(|&(workers, need)| Some(Muster { workers, need })));
-        (0..cells.len()).map(|own| plan(own, &musters, had_a_turn)).collect()
-    }
-
-    #[test]
-    fn a_new_cell_gets_its_share_and_even_cells_stay_as_they_are() {
-        let moves = plans(&[(6, Busy), (6, Idle), (0, Idle)], false);
-        assert_eq!(moves, [vec![2, 2], vec![2, 2], vec![]]);
-        assert!(plans(&[(105, Idle), (95, Busy), (100, Busy)], true).concat().is_empty());
-    }
-
-    #[test]
-    fn a_cell_with_no_leader_is_sent_nobody() {
-        assert!(plan(0, &[Some(Muster { workers: 9, need: Idle }), None], true).is_empty());
-    }
-
-    #[test]
-    fn a_single_worker_goes_round_the_cells_that_have_jobs() {
-        let cells = [(0, Starved), (1, Busy), (0, Idle), (0, Starved)];
-        assert!(plans(&cells, false).concat().is_empty());
-        assert_eq!(plans(&cells, true)[1], [3]);
-        assert_eq!(plans(&[(0, Starved), (1, Idle)], false)[1], [0]);
-    }
-
-    #[test]
-    fn a_cell_whose_workers_get_nowhere_is_sent_others() {
-        assert_eq!(plans(&[(4, Starved), (4, Busy)], false), [vec![], vec![0]]);
+        spares.retain(|it| !self.travel.is_sent(it.address));
     }
 }

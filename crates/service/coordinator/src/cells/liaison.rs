@@ -11,8 +11,7 @@ use shardproof_store::Sealed;
 use tokio::time::{Instant, sleep};
 
 use super::board::{Posting, Register, Status};
-use super::homes::{Homes, Muster};
-use super::{Cells, GLANCE, PATIENCE, unavailable, until};
+use super::{Cells, GLANCE, PATIENCE, homes::Homes, plan::Muster, unavailable, until};
 use crate::{Leader, Node, core::Core};
 
 const LOOKING_PERIOD: Duration = Duration::from_millis(100);
@@ -121,6 +120,7 @@ impl Liaison<'_> {
 
     async fn post_registers(&self) -> Result<Infallible, ApiError> {
         let former = Status::read(&*self.node.metadata).await.map_err(unavailable)?;
+        let demand = former.as_ref().map(|status| status.muster.demand).unwrap_or_default();
         let (mut pointer, mut posted) = (former.map(|status| status.register), None);
         if self.node.cell() == 0 && pointer.is_none() {
             until(LOOKING_PERIOD, || self.leader.has_listed_a_cell().then_some(())).await;
@@ -148,7 +148,8 @@ impl Liaison<'_> {
                 if self.term.await_mark().await.is_ok() {
                     let mut status = self.status.lock().await;
                     let register = draft.post(self.term, pointer).await.map_err(unavailable)?;
-                    let first = Status { register, beat: (self.leader.epoch, 0), muster: None };
+                    let muster = Muster { demand, ..Muster::default() };
+                    let first = Status { register, beat: (self.leader.epoch, 0), muster };
                     let status = status.get_or_insert(first);
                     status.register = register;
                     status.post(self.term).await.map_err(unavailable)?;
@@ -162,11 +163,15 @@ impl Liaison<'_> {
     async fn move_workers(&self) -> Result<Infallible, ApiError> {
         until(LOOKING_PERIOD, || (self.cells.count() > 1).then_some(())).await;
         self.cells.informed(self.leader).await;
-        let mut homes = Homes::new(self.node.cell(), self.leader.shop.host.seed());
+        let own = self.node.cell();
+        let demand = |it: &Posting| it.status.muster.demand;
+        let former = self.cells.seats()[own as usize].posting.as_ref().map(demand);
+        let mut homes = Homes::new(own, self.leader.shop.host.seed(), former.unwrap_or_default());
         loop {
             sleep(STATUS_PERIOD).await;
             let muster = |seat: &super::Seat| -> Option<Muster> {
-                seat.posting.as_ref().filter(|it| it.changed.elapsed() < SILENCE)?.status.muster
+                let posting = seat.posting.as_ref().filter(|it| it.changed.elapsed() < SILENCE)?;
+                Some(posting.status.muster.clone()).filter(|it| it.is_settled)
             };
             let others = Vec::from_iter(self.cells.seats().iter().map(muster));
             let muster = homes.round(self.leader, &self.node.vitals, others).await?;

@@ -5,11 +5,15 @@
 //! metadata store, and acts on those of the others. So a cell needs no other to have a leader.
 
 mod board;
+mod demand;
 mod founding;
 mod homes;
 mod liaison;
+mod plan;
+mod shares;
 mod site;
 mod spreading;
+mod travel;
 
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;

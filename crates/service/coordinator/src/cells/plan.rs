@@ -1,0 +1,192 @@
+//! How many workers each cell sends to each other.
+//!
+//! All leaders make the same plan from the same musters, and each carries out its own part. Proven
+//! workers and strangers are shared out apart, so free identities cannot push a proven worker out.
+
+use serde::{Deserialize, Serialize};
+use shardproof_protocol::Address;
+
+use super::{demand::Demand, shares::shares};
+
+/// A difference of so much of a share is not worth the keys that a moved worker must fetch.
+const TOLERANCE: f64 = 1.0 / 8.0;
+/// Nor is one that a move would only turn round.
+const LEAST_DIFFERENCE: f64 = 1.25;
+
+/// One cell's workers and work.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Muster {
+    /// False until the workers have had time to find a new leader.
+    pub is_settled: bool,
+    /// Those that are connected and responsive, and are not being sent away.
+    pub workers: u32,
+    /// The strangers and the proven among them, but for those that would not go when they were sent.
+    pub movable: [u32; 2],
+    /// Those of the median proven worker.
+    pub threads: Option<u32>,
+    pub need: Need,
+    pub demand: Demand,
+    pub passes: Vec<Pass>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) enum Need {
+    #[default]
+    Idle,
+    Busy,
+    /// It has jobs, and no worker or no progress.
+    Starved,
+}
+
+/// A worker that is being sent to another cell, or has just gone there.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Pass {
+    pub worker: Address,
+    pub to: u32,
+    /// For how many proofs it has been proven.
+    pub age: Option<u64>,
+    pub has_left: bool,
+}
+
+/// The cells to which one leader sends a worker each.
+#[derive(Debug, Default, PartialEq)]
+pub(super) struct Plan {
+    /// A stranger, and a proven worker.
+    pub lent: [Vec<u32>; 2],
+    /// Any worker, since their jobs get nowhere.
+    pub fed: Vec<u32>,
+    /// How many proven workers are the cell's own share.
+    pub share: f64,
+}
+
+/// A cell with no muster takes no part. One with jobs gives up its last worker only if that
+/// `had_a_turn`.
+pub(super) fn plan(own: usize, musters: &[Option<Muster>], had_a_turn: bool) -> Plan {
+    let led = musters.iter().enumerate().filter_map(|(cell, it)| Some((cell as u32, it.as_ref()?)));
+    let (cells, led): (Vec<_>, Vec<_>) = led.unzip();
+    let place = |cell: u32| cells.binary_search(&cell).ok();
+    let Some(us) = place(own as u32) else { return Plan::default() };
+
+    // One that has left may be in its new cell's muster or not. It is counted only against more moves.
+    let mut counts = [0, 1].map(|kind| Vec::from_iter(led.iter().map(|it| it.movable[kind])));
+    let (mut landing, mut is_fed) = ([0, 1].map(|_| vec![0; led.len()]), vec![false; led.len()]);
+    for pass in led.iter().flat_map(|it| &it.passes) {
+        let Some(to) = place(pass.to) else { continue };
+        let books = if pass.has_left { &mut landing } else { &mut counts };
+        books[usize::from(pass.age.is_some())][to] += 1;
+        is_fed[to] |= !pass.has_left;
+    }
+    let totals = counts.each_ref().map(|all| f64::from(all.iter().sum::<u32>()));
+    let demands = Vec::from_iter(led.iter().map(|it| it.demand));
+    // Neither strangers nor one cell's boasters may make the fleet look too large to need fairness.
+    let threads = led.iter().filter_map(|it| it.threads).min().unwrap_or(1);
+    let fractions = shares(&demands, totals[1].max(1.0) * f64::from(threads));
+
+    let mut plan = Plan { share: fractions[us] * totals[1], ..Plan::default() };
+    let mut left = Vec::from_iter(led.iter().map(|it| it.workers));
+    for kind in [1, 0] {
+        let (counts, share) = (&mut counts[kind], |at: usize| fractions[at] * totals[kind]);
+        let mut movable = Vec::from_iter(led.iter().map(|it| it.movable[kind]));
+        loop {
+            let over = |at: usize| f64::from(counts[at]) - share(at);
+            let least = |at: usize| u32::from(kind == 1 && led[at].need != Need::Idle);
+            let short = |at: usize| match counts[at] + landing[kind][at] {
+                count if count < least(at) => f64::INFINITY,
+                // A cell whose share is less than one worker still has one for its next job.
+                0 if kind == 1 && left[at] == 0 => f64::INFINITY,
+                count => share(at) - f64::from(count),
+            };
+            let can_lend = |&at: &usize| left[at] > 1 && movable[at] > least(at);
+            let rich = (0..led.len()).filter(can_lend).max_by(|&a, &b| over(a).total_cmp(&over(b)));
+            let poor = (0..led.len()).max_by(|&a, &b| short(a).total_cmp(&short(b)));
+            let Some((rich, poor)) = rich.zip(poor).filter(|&(rich, poor)| {
+                let slack = LEAST_DIFFERENCE + TOLERANCE * share(rich).min(share(poor));
+                short(poor) > 0.0 && over(rich) + short(poor) > slack
+            }) else {
+                break;
+            };
+            (counts[rich], movable[rich]) = (counts[rich] - 1, movable[rich] - 1);
+            (counts[poor], left[rich], is_fed[poor]) = (counts[poor] + 1, left[rich] - 1, true);
+            plan.lent[kind].extend((rich == us).then_some(cells[poor]));
+        }
+    }
+
+    // A tenant may be able to stall its own cell, so that gets no more than half of anybody's share.
+    let kept = match led[us].need {
+        Need::Idle => 0,
+        _ => ((plan.share / 2.0) as u32).max(u32::from(!had_a_turn)),
+    };
+    // In a ring, so that a single worker comes to every cell in turn.
+    let ring = (1..led.len()).map(|step| (us + step) % led.len());
+    let hungry = ring.filter(|&at| led[at].need == Need::Starved && !is_fed[at]);
+    plan.fed = hungry.take(left[us].saturating_sub(kept) as usize).map(|at| cells[at]).collect();
+    plan
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{Need::*, *};
+
+    fn muster(strangers: u32, proven: u32, need: Need, wanted: f64) -> Option<Muster> {
+        let demand = Demand { wanted, habit: wanted, tenants: 1, reserved: 0.0 };
+        let (workers, movable) = (strangers + proven, [strangers, proven]);
+        Some(Muster { workers, movable, need, demand, ..Muster::default() })
+    }
+
+    fn plans(cells: &[(u32, Need)], had_a_turn: bool) -> Vec<Vec<u32>> {
+        let musters = Vec::from_iter(cells.iter().map(|&(n, need)| muster(0, n, need, 0.0)));
+        let all = (0..cells.len()).map(|own| plan(own, &musters, had_a_turn));
+        all.map(|it| [it.lent.concat(), it.fed].concat()).collect()
+    }
+
+    #[test]
+    fn a_new_cell_gets_its_share_and_even_cells_stay_as_they_are() {
+        let moves = plans(&[(6, Busy), (6, Idle), (0, Idle)], false);
+        assert_eq!(moves, [vec![2, 2], vec![2, 2], vec![]]);
+        assert!(plans(&[(105, Idle), (95, Busy), (100, Busy)], true).concat().is_empty());
+    }
+
+    #[test]
+    fn a_cell_with_no_leader_is_sent_nobody() {
+        let plan = plan(0, &[muster(9, 9, Idle, 0.0), None], true);
+        assert!(plan.lent.concat().is_empty() && plan.fed.is_empty());
+    }
+
+    #[test]
+    fn a_single_worker_goes_round_the_cells_that_have_jobs() {
+        let cells = [(0, Starved), (1, Busy), (0, Idle), (0, Starved)];
+        assert!(plans(&cells, false).concat().is_empty());
+        assert_eq!(plans(&cells, true)[1], [3]);
+        assert_eq!(plans(&[(0, Starved), (1, Idle)], false)[1], [0]);
+    }
+
+    #[test]
+    fn a_cell_whose_workers_get_nowhere_is_sent_others() {
+        assert_eq!(plans(&[(4, Starved), (4, Busy)], false), [vec![], vec![0]]);
+    }
+
+    #[test]
+    fn free_identities_push_no_proven_worker_out_even_beside_a_hog() {
+        let musters = [muster(5000, 40, Busy, 40.0), muster(0, 60, Busy, 1e6)];
+        assert!(plan(0, &musters, true).lent[1].is_empty());
+    }
+
+    #[test]
+    fn a_cell_with_work_keeps_a_proven_worker_or_is_sent_one() {
+        let musters = [muster(9, 0, Busy, 0.01), muster(0, 2, Busy, 1e6)];
+        assert_eq!(plan(1, &musters, true).lent[1], [0]);
+        let musters = [muster(9, 2, Busy, 0.01), muster(0, 2, Busy, 1e6)];
+        assert_eq!(plan(0, &musters, true).lent[1], [1]);
+    }
+
+    #[test]
+    fn workers_on_their_way_are_not_asked_for_again() {
+        for has_left in [false, true] {
+            let pass = Pass { worker: Address::default(), to: 2, age: Some(0), has_left };
+            let lender = muster(0, 20, Idle, 0.0).map(|it| Muster { passes: vec![pass; 10], ..it });
+            let musters = [lender, muster(0, 30, Idle, 0.0), muster(0, 0, Idle, 0.0)];
+            let sent: usize = (0..3).map(|own| plan(own, &musters, true).lent[1].len()).sum();
+            assert!((6..=10).contains(&sent), "{sent}");
+        }
+    }
+}

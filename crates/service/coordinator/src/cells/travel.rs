@@ -1,0 +1,167 @@
+//! Workers on their way from one cell to another.
+//!
+//! A worker that is lent first finishes the chunks that it has. Then it is invited, and stays until the
+//! other cell has welcomed it, so one that cannot reach that coordinator loses little time. Its
+//! standing goes ahead of it, in a [`Pass`] on the board.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use shardproof_protocol::{Address, api::WorkerStatus};
+use shardproof_scheduler::Spare;
+use tokio::time::Instant;
+
+use super::plan::{Muster, Pass};
+use crate::core::Core;
+
+/// A worker is invited after so long even if it still has chunks, which others then rebuild.
+const DRAINING: Duration = Duration::from_secs(3);
+/// A worker gives up an invitation after five seconds.
+const INVITATION: Duration = Duration::from_secs(6);
+/// By then the other cell has read the pass of a worker that has left, and has counted it.
+const LANDING: Duration = Duration::from_secs(2);
+/// A worker that has come is not lent again for so long.
+const STAY: Duration = Duration::from_secs(10);
+/// One that would not go is neither counted nor lent for so long.
+const REFUSAL: Duration = Duration::from_secs(30);
+/// It keeps a notice far below the store's limit.
+const MOST_PASSES: usize = 2048;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Stage {
+    Draining,
+    Invited,
+}
+
+/// What the core must do for a worker's move.
+pub(super) enum Step {
+    Drain(Address),
+    Invite(Address, u32),
+    Stay(Address),
+    Forget(Vec<Address>),
+}
+
+impl Step {
+    pub fn take(self, core: &mut Core) {
+        match self {
+            Self::Drain(worker) => core.fleet(|it| it.scheduler.leaving(worker, true)),
+            Self::Invite(worker, cell) => core.fleet(|it| it.invite(worker, cell)),
+            Self::Stay(worker) => core.fleet(|it| it.scheduler.leaving(worker, false)),
+            Self::Forget(workers) => core.forget_workers(workers),
+        }
+    }
+}
+
+/// One term's comings and goings. Each entry has the time of its last change.
+#[derive(Default)]
+pub(super) struct Travel {
+    sent: BTreeMap<Address, (Pass, Stage, Instant)>,
+    left: Vec<(Pass, Instant)>,
+    /// With the cell that each came from.
+    came: BTreeMap<Address, (u32, Instant)>,
+    /// With the cell that each did not go to.
+    refused: BTreeMap<Address, (u32, Instant)>,
+    steps: Vec<Step>,
+}
+
+impl Travel {
+    /// Notes who is coming to the cell `own`. Returns the proven ones, with their ages.
+    pub fn expect(&mut self, own: u32, musters: &[Option<Muster>]) -> Vec<(Address, u64)> {
+        let mut proven = Vec::new();
+        for (from, muster) in (0..).zip(musters) {
+            for pass in muster.iter().flat_map(|it| &it.passes).filter(|it| it.to == own) {
+                self.came.insert(pass.worker, (from, Instant::now()));
+                proven.extend(pass.age.map(|age| (pass.worker, age)));
+            }
+        }
+        proven
+    }
+
+    /// Takes each move as far as it can go, given who is `connected`.
+    pub fn follow(
+        &mut self,
+        connected: &[WorkerStatus],
+        spares: &[Spare],
+        musters: &[Option<Muster>],
+    ) {
+        let here = BTreeSet::from_iter(connected.iter().map(|it| it.address));
+        let is_idle = BTreeMap::from_iter(spares.iter().map(|it| (it.address, it.is_idle)));
+        let is_led = |cell: u32| musters.get(cell as usize).is_some_and(Option::is_some);
+        self.left.retain(|(_, at)| at.elapsed() < LANDING);
+        self.came.retain(|worker, (_, at)| here.contains(worker) || at.elapsed() < STAY);
+        // The cell's next leader may be within its reach.
+        self.refused.retain(|worker, (to, at)| {
+            is_led(*to) && (here.contains(worker) || at.elapsed() < REFUSAL)
+        });
+        let (now, steps, mut gone) = (Instant::now(), &mut self.steps, Vec::new());
+        self.sent.retain(|&worker, (pass, stage, since)| {
+            match (*stage, here.contains(&worker)) {
+                (Stage::Invited, false) => {
+                    gone.push(worker);
+                    self.left.push((Pass { has_left: true, ..*pass }, now));
+                }
+                (Stage::Invited, true) if since.elapsed() < INVITATION => return true,
+                (Stage::Invited, true) => {
+                    self.refused.insert(worker, (pass.to, now));
+                    steps.push(Step::Stay(worker));
+                }
+                // One that is no longer a spare is being drained for good.
+                (_, true) if is_led(pass.to) && is_idle.contains_key(&worker) => {
+                    if is_idle[&worker] || since.elapsed() >= DRAINING {
+                        (*stage, *since) = (Stage::Invited, now);
+                        steps.push(Step::Invite(worker, pass.to));
+                    }
+                    return true;
+                }
+                _ => steps.push(Step::Stay(worker)),
+            }
+            false
+        });
+        if !gone.is_empty() {
+            tracing::info!(workers = gone.len(), "workers have gone to other cells");
+            steps.push(Step::Forget(gone));
+        }
+    }
+
+    /// Begins a move. Unless it `is_urgent`, the worker first finishes its chunks.
+    pub fn send(&mut self, Spare { address, age, is_idle, .. }: Spare, to: u32, is_urgent: bool) {
+        if self.sent.len() + self.left.len() >= MOST_PASSES {
+            return;
+        }
+        let stage = if is_urgent || is_idle { Stage::Invited } else { Stage::Draining };
+        let pass = Pass { worker: address, to, age, has_left: false };
+        self.sent.insert(address, (pass, stage, Instant::now()));
+        self.steps.push(Step::Drain(address));
+        self.steps.extend((stage == Stage::Invited).then_some(Step::Invite(address, to)));
+    }
+
+    pub fn take_steps(&mut self) -> Vec<Step> {
+        std::mem::take(&mut self.steps)
+    }
+
+    pub fn passes(&self) -> Vec<Pass> {
+        self.sent.values().map(|it| it.0).chain(self.left.iter().map(|it| it.0)).collect()
+    }
+
+    pub fn is_sent(&self, worker: Address) -> bool {
+        self.sent.contains_key(&worker)
+    }
+
+    pub fn may_lend(&self, worker: Address) -> bool {
+        let is_new = self.came.get(&worker).is_some_and(|(_, at)| at.elapsed() < STAY);
+        !self.is_sent(worker) && !is_new && !self.has_refused(worker)
+    }
+
+    pub fn came_from(&self, worker: Address, cell: u32) -> bool {
+        self.came.get(&worker).is_some_and(|(from, _)| *from == cell)
+    }
+
+    /// Whether it has lately stayed when it was invited.
+    pub fn has_refused(&self, worker: Address) -> bool {
+        self.refused.get(&worker).is_some_and(|(_, at)| at.elapsed() < REFUSAL)
+    }
+
+    pub fn has_ever_refused(&self, worker: Address) -> bool {
+        self.refused.contains_key(&worker)
+    }
+}
