@@ -72,7 +72,9 @@ impl Homes {
         let look = leader.peek(|driver| {
             driver.core.adopt_workers(vouched);
             let all = driver.core.overview();
-            driver.core.fleet(|it| (it.workers(), it.scheduler.sparest(), it.scheduler.outlook(), all))
+            driver
+                .core
+                .fleet(|it| (it.workers(), it.scheduler.sparest(), it.scheduler.outlook(), all))
         });
         let (mut workers, mut spares, outlook, all) = look.await?;
         workers.retain(|it| it.connected);
@@ -86,7 +88,8 @@ impl Homes {
         let (need, had_a_turn) = self.need(&all, &workers);
         let demand = self.gauge.read(&outlook, since_last);
         let can_spare = |it: &Muster| it.workers > u32::from(it.need != Need::Idle);
-        let is_shunned = need != Need::Idle && is_deserted && musters.iter().flatten().any(can_spare);
+        let is_shunned =
+            need != Need::Idle && is_deserted && musters.iter().flatten().any(can_spare);
         vitals.is_shunned.store(is_shunned, Relaxed);
 
         if self.began.elapsed() >= SETTLING {
@@ -97,7 +100,9 @@ impl Homes {
         }
         let steps = self.travel.take_steps();
         if !steps.is_empty() {
-            leader.peek(|driver| steps.into_iter().for_each(|it| it.take(&mut driver.core))).await?;
+            leader
+                .peek(|driver| steps.into_iter().for_each(|it| it.take(&mut driver.core)))
+                .await?;
         }
         Ok(self.muster(&spares, need, demand))
     }
@@ -127,7 +132,8 @@ impl Homes {
             let all = spares.iter().filter(|it| it.age.is_some() == is_proven);
             all.filter(|it| !self.travel.has_refused(it.address)).count() as u32
         };
-        let mut threads = Vec::from_iter(spares.iter().filter_map(|it| it.age.and(Some(it.threads))));
+        let mut threads =
+            Vec::from_iter(spares.iter().filter_map(|it| it.age.and(Some(it.threads))));
         threads.sort_unstable();
         Muster {
             is_settled: self.began.elapsed() >= SETTLING,
@@ -159,7 +165,11 @@ impl Homes {
                 // One that came from there probably has that cell's keys.
                 going.sort_by_key(|&Spare { address, .. }| {
                     let is_suspect = self.travel.has_ever_refused(address);
-                    (!is_suspect, self.kept.contains(&address), !self.travel.came_from(address, *to))
+                    (
+                        !is_suspect,
+                        self.kept.contains(&address),
+                        !self.travel.came_from(address, *to),
+                    )
                 });
                 going.truncate(cells.iter().filter(|it| *it == to).count());
                 going.into_iter().for_each(|it| self.travel.send(it, *to, false));

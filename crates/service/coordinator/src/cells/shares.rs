@@ -30,13 +30,13 @@ pub(super) fn shares(demands: &[Demand], cores: f64) -> Vec<f64> {
 /// Raises each share to `level × weight`, but not beyond its most, at the highest level that
 /// `cores` suffice for.
 fn pour(shares: &mut [f64], weights_and_mosts: &[(f64, f64)], cores: f64) {
-    let raised = |share: f64, (weight, most): (f64, f64), level: f64| {
-        share.max((level * weight).min(most))
-    };
+    let raised =
+        |share: f64, (weight, most): (f64, f64), level: f64| share.max((level * weight).min(most));
     let (mut low, mut high) = (0.0, 1e12);
     for _ in 0..80 {
         let level = f64::midpoint(low, high);
-        let sum: f64 = shares.iter().zip(weights_and_mosts).map(|(a, b)| raised(*a, *b, level)).sum();
+        let sum: f64 =
+            shares.iter().zip(weights_and_mosts).map(|(a, b)| raised(*a, *b, level)).sum();
         if sum <= cores { low = level } else { high = level }
     }
     shares.iter_mut().zip(weights_and_mosts).for_each(|(a, b)| *a = raised(*a, *b, low));

@@ -35,9 +35,20 @@ pub struct Between {
     /// What each coordinator is started with. The operator adds the other cells later.
     pub at_start: u32,
     /// Where each tenant's calls were last sent.
-    routes: BTreeMap<&'static str, usize>,
+    pub routes: BTreeMap<&'static str, usize>,
     /// When the market first read each convict's verdict.
     pub convicts: BTreeMap<Address, Time>,
+    /// Machines that reach only one cell, or will serve no other, and until when.
+    confined: BTreeMap<usize, (usize, Time)>,
+    /// In a model: whether a worker loses its keys as it moves, and when each client was done.
+    pub keys_stay_behind: bool,
+    pub ends: BTreeMap<usize, Time>,
+}
+
+impl Between {
+    pub fn reaches(&self, number: usize, cell: usize, now: Time) -> bool {
+        self.confined.get(&number).is_none_or(|&(only, until)| cell == only || now >= until)
+    }
 }
 
 impl World {
@@ -52,6 +63,21 @@ impl World {
             let at = self.rng.random_range(0..self.weather.until);
             self.at(at, Self::grow);
         }
+    }
+
+    /// Until the weather is calm, a quarter of the machines go nowhere that they are invited.
+    pub(super) fn confine_some(&mut self) {
+        for number in 0..if self.cells.len() > 1 { self.fleet.len() } else { 0 } {
+            if self.rng.random_bool(0.25) {
+                let cell = self.any_cell();
+                self.confine(number, cell, self.weather.until);
+            }
+        }
+    }
+
+    pub(super) fn confine(&mut self, number: usize, cell: usize, until: Time) {
+        self.between.confined.insert(number, (cell, until));
+        self.fleet.make_home(number, cell);
     }
 
     fn grow(&mut self) -> Result<()> {

@@ -21,6 +21,11 @@ impl Weather {
         Self { until: 0, mean_gap: 0, weights: [0; 7], mishaps: 0.0, latency: 4 * MILLISECOND }
     }
 
+    /// The same with a fault of one process every other second.
+    pub fn stormy(until: Time) -> Self {
+        Self { until, mean_gap: 2 * SECOND, weights: [1, 1, 1, 2, 2, 2, 0], ..Self::calm() }
+    }
+
     pub fn draw(rng: &mut impl Rng) -> Self {
         let mut weights = [0; 7].map(|_| rng.random_range(0..4u32).pow(2));
         weights[0] += 1;

@@ -14,6 +14,8 @@ pub const LOG_CHUNK: u8 = 5;
 const NANOSECONDS_A_ROW: f64 = 2300.0;
 /// What a worker that lacks a chunk's state spends on it, as a share of all the steps.
 const REBUILDING: f64 = 0.12;
+/// The sum of the steps' shares, times the mean of the chance by which each is longer.
+const ALL_STEPS: f64 = 1.05;
 /// Of each of a chunk's two keys.
 const KEY_BYTES_A_ROW: u64 = 46;
 /// Of the blob store, for each chunk of a job: 900 MB/s at full size.
@@ -80,6 +82,11 @@ impl Model {
         ((share + rebuilding) * NANOSECONDS_A_ROW * (1u64 << self.log_chunk) as f64
             / 1e3
             / on.speed) as Time
+    }
+
+    /// All the computing of a job, at full speed.
+    pub fn job(self) -> Time {
+        (ALL_STEPS * NANOSECONDS_A_ROW * (self.chunks << self.log_chunk) as f64 / 1e3) as Time
     }
 
     /// The time for which an input fills the worker's link.

@@ -17,7 +17,7 @@ pub struct Client {
     fickle: bool,
     /// It has its proof, or has skipped, and still asks again now and then.
     pub done: bool,
-    next: Call,
+    pub next: Call,
     /// Answers to calls made before the last change of `next` do not steer it.
     turn: u32,
 }
@@ -59,7 +59,7 @@ impl World {
     }
 
     fn tenant_acts(&mut self, client: usize) -> Result<()> {
-        let Client { batch, fickle, done, ref next, turn, .. } = self.clients[client];
+        let Client { fickle, done, ref next, .. } = self.clients[client];
         let call = match next {
             Call::Poll if fickle && !done && !self.is_calm() && self.rng.random_bool(0.2) => {
                 Call::Cancel
@@ -70,6 +70,11 @@ impl World {
         // All may be in one cell, whose slowest simulated store takes the repeats of about eight clients.
         let pause = pause * self.clients.len().div_ceil(8) as u64;
         self.after(pause, move |world| world.tenant_acts(client));
+        self.tenant_calls(client, call)
+    }
+
+    pub(super) fn tenant_calls(&mut self, client: usize, call: Call) -> Result<()> {
+        let Client { batch, turn, .. } = self.clients[client];
         let cell = self.route(batch.tenant);
         // Only a leader stores keys, and a bucket that is not empty cannot be founded.
         if self.coordinators.iter().all(|coordinator| coordinator.leading(cell).is_none()) {

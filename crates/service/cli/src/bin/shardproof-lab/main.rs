@@ -13,6 +13,7 @@ mod sibling;
 mod simulate;
 mod simulate_autoscale;
 mod simulate_fleet;
+mod simulate_lending;
 mod underpayer;
 
 use std::process::ExitCode;
@@ -30,6 +31,7 @@ enum Command {
     Simulate(simulate::Args),
     SimulateFleet(simulate_fleet::Args),
     SimulateAutoscale(simulate_autoscale::Args),
+    SimulateLending(simulate_lending::Args),
     Campaign(campaign::Args),
     #[command(hide = true)]
     FusedCoordinator(fused_coordinator::Args),
@@ -49,6 +51,7 @@ fn main() -> ExitCode {
         Command::Simulate(args) => simulate::run(args, output),
         Command::SimulateFleet(args) => simulate_fleet::run(args, output),
         Command::SimulateAutoscale(args) => simulate_autoscale::run(args, output),
+        Command::SimulateLending(args) => simulate_lending::run(args, output),
         Command::Campaign(args) => campaign::run(args, output),
         Command::FusedCoordinator(args) => fused_coordinator::run(args, output),
         Command::Underpayer(args) => underpayer::run(args, output),
