@@ -41,6 +41,20 @@ pub fn connect(port: Port) -> Arc<dyn Metadata> {
 
 struct Client(Port);
 
+/// A cell's founder may stop waiting when the news of its election is already there.
+struct Candidacy(Port, oneshot::Receiver<Elected>);
+
+impl Drop for Candidacy {
+    fn drop(&mut self) {
+        if let (Ok((epoch, _)), cell) = (self.1.try_recv(), self.0.cell) {
+            self.0.post(move |world| {
+                world.miss_pulses(cell, epoch);
+                Ok(())
+            });
+        }
+    }
+}
+
 #[async_trait]
 impl Metadata for Client {
     async fn lead(&self, _advertise: &str) -> Result<Arc<dyn Term>, Error> {
@@ -50,7 +64,8 @@ impl Metadata for Client {
             world.elect(cell);
             Ok(())
         });
-        let (epoch, lost) = elected.await.map_err(|_| timed_out())?;
+        let mut candidacy = Candidacy(self.0.clone(), elected);
+        let (epoch, lost) = (&mut candidacy.1).await.map_err(|_| timed_out())?;
         Ok(Arc::new(Lease { port: self.0.clone(), epoch, lost }))
     }
 
@@ -178,11 +193,15 @@ impl World {
             self.soon(move |world| {
                 // A cell's founder may have stopped waiting, though it lives. It then gives no pulse.
                 if let (Err((epoch, _)), 1..) = (result.send(elected), cell) {
-                    world.after(2000 * MILLISECOND, move |world| world.end_lease(cell, epoch));
+                    world.miss_pulses(cell, epoch);
                 }
                 Ok(())
             });
         }
+    }
+
+    fn miss_pulses(&mut self, cell: usize, epoch: u64) {
+        self.after(2000 * MILLISECOND, move |world| world.end_lease(cell, epoch));
     }
 
     fn end_lease(&mut self, cell: usize, epoch: u64) -> Result<()> {
