@@ -184,6 +184,13 @@ impl Local {
         sleep(Duration::try_from_secs_f64(seconds)?.saturating_sub(start.elapsed())).await;
         let _down = self.leader_down.lock().await;
         let leader = &self.cluster.coordinators[self.operator.leader_in_turn(0).await?];
+        if let Some(seconds) = self.options.cluster.freeze_s {
+            self.count("leader_frozen", 1);
+            leader.process.freeze();
+            sleep(Duration::try_from_secs_f64(seconds)?).await;
+            leader.process.thaw();
+            return Ok(());
+        }
         self.count("leader_killed", 1);
         leader.process.restart()
     }

@@ -231,7 +231,9 @@ async fn time(rig: &Arc<Rig>, roster: &Roster) -> Result<Timings> {
         clean.as_ref().map(median_latency).transpose()?.map(Duration::from_secs_f64);
     // Every part draws the whole market's jobs, and sends those of its own tenants.
     let times = arrivals.times(options.jobs, options.seed);
-    let senders = options.shares().senders(options.jobs, options.tenants(), options.seed);
+    let mut senders = options.shares().senders(options.jobs, options.tenants(), options.seed);
+    let swung = senders[options.jobs / 2..].iter_mut().filter(|it| load.swing && **it < 2);
+    swung.for_each(|sender| *sender = 1 - *sender);
     let plan = |(number, sender): (usize, &usize)| {
         let due = times.as_ref().map(|times| times[number]);
         Some(Planned { tenant: roster.timed.get(sender)?.clone(), due })

@@ -167,6 +167,9 @@ pub struct LoadOptions {
     /// Draw each job's tenant by Zipf's law: the share of the Kth is as 1/K to this power.
     #[arg(long, conflicts_with = "skew", value_parser = positive)]
     pub zipf: Option<f64>,
+    /// Halfway through the jobs, the first two tenants change places.
+    #[arg(long)]
+    pub swing: bool,
     /// Keep so many jobs under way: each is due when another has ended.
     #[arg(long, group = "arrivals", value_parser = size::parse::<usize>)]
     pub in_flight: Option<usize>,
@@ -232,6 +235,9 @@ pub struct ClusterOptions {
     /// Kill the leader so many seconds into the timed jobs, and start it again.
     #[arg(long, value_parser = positive)]
     pub kill_leader_at_s: Option<f64>,
+    /// Freeze it for so many seconds instead.
+    #[arg(long, requires = "kill_leader_at_s", value_parser = positive)]
+    pub freeze_s: Option<f64>,
     /// How many of the workers attack, in the scenarios from spoilers to mute.
     #[arg(long)]
     pub attackers: Option<usize>,
@@ -281,6 +287,7 @@ impl Options {
             self.cluster.cells as usize <= self.tenants(),
             "each cell needs a tenant; raise --tenants"
         );
+        ensure!(!self.load.swing || self.tenants() > 1, "--swing needs two tenants");
         let for_hives = [Clean, Straggler, Churn, Cheater, Crash, Failover, Market, Burst];
         ensure!(
             self.cluster.hive.is_none() || for_hives.contains(&self.scenario),
