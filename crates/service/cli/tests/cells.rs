@@ -255,6 +255,22 @@ async fn workers_that_cannot_reach_a_coordinator_serve_its_cell_under_another() 
 }
 
 #[tokio::test]
+async fn a_lent_worker_keeps_its_standing() {
+    let service = Service::start(4, |_| ()).await;
+    let tenant = service.tenant(TENANTS[0]).await;
+    let proven = async |cell| service.workers(cell).await.iter().filter(|it| it.proven).count();
+    until("every worker to be proven", async || {
+        service.prove(&tenant).await;
+        (proven(0).await == 4).then_some(())
+    })
+    .await;
+    // The new cell has no tenant, so none of its own proofs can vouch for anybody.
+    service.operator.add_cells(2).await.unwrap();
+    until("a proven worker in the new cell", async || (proven(1).await > 0).then_some(())).await;
+    until("the old cell to forget it", async || (proven(0).await < 4).then_some(())).await;
+}
+
+#[tokio::test]
 async fn a_listed_cell_that_has_lost_its_stores_is_not_founded_again_and_stops_no_other() {
     let service = Service::start(3, |plan| plan.cells = 3).await;
     let (tenants, coordinator) = (service.tenants(3).await, &service.cluster.coordinators[0]);
