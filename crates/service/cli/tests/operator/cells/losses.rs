@@ -2,6 +2,11 @@
 
 use std::fs;
 
+use serde_json::json;
+use shardproof_lab::cluster::Role;
+use shardproof_protocol::Says;
+use shardproof_worker::{Entry, RECORD_FILE, read_record};
+
 use super::Service;
 use crate::rig::until;
 
@@ -54,6 +59,33 @@ async fn a_cell_that_no_backup_has_can_be_given_up_and_used_again() {
     service.add_tenant().await;
     service.prove(2).await;
     assert_eq!(service.folder.run(0, &format!("backup {STORES} --out later"))["cells"], 3);
+}
+
+/// The only worker holds each reply back, so the run is live when its cell is lost.
+#[tokio::test(flavor = "multi_thread")]
+async fn accepted_work_in_a_cell_that_was_given_up_is_owed() {
+    let service = Service::start(2, 0).await;
+    let (coordinator, folder) = (&service.cluster.coordinators[0], &service.folder);
+    let slow = Role::Rogue(vec!["--behaviour".into(), "wait:5000".into()]);
+    service.cluster.fleet.add(vec![slow]).unwrap();
+    service.submit(1, 0).await;
+    let dir = fs::read_dir(folder.path("workers")).unwrap().next().unwrap().unwrap().path();
+    let notes = || {
+        let entries = read_record(&dir.join(RECORD_FILE), u64::MAX).unwrap_or_default();
+        let note = |entry| if let Entry::Note(it) = entry { Some(it) } else { None };
+        Vec::from_iter(entries.into_iter().filter_map(note))
+    };
+    let told = |kind: fn(&Says) -> bool| notes().iter().any(|it| kind(&it.note.says));
+    until("an accepted answer", async || told(|it| matches!(it, Says::Accepted(_)))).await;
+
+    coordinator.process.kill();
+    fs::remove_dir_all(coordinator.disk.join("cells/1")).unwrap();
+    folder.run(0, &format!("restore {STORES} --accept-loss --replace"));
+    coordinator.process.restart().unwrap();
+    until("the run to be closed", async || told(|it| matches!(it, Says::Closed(_)))).await;
+    service.save("claim.json", &json!(notes()));
+    service.save("feed.json", &service.call(0, "receipts"));
+    assert_eq!(service.check(0, "claim claim.json --receipts feed.json")["owed"][0]["lost"], true);
 }
 
 #[tokio::test(flavor = "multi_thread")]
