@@ -75,6 +75,25 @@ fn false_selectors_behind_false_openings_do_not_break_the_bound_on_attempts() {
 }
 
 #[test]
+fn false_openings_alone_cost_the_last_attempt_only_the_openings() {
+    for log_lanes in [0, 1] {
+        let cut = Fixture::generated_stack(Kind::Random, 22, 8, 3, 3).with_lanes(1, log_lanes);
+        let mut bench = Bench::of(cut.clone(), cut.plan(Schedule(vec![1])));
+        let last = bench.barriers() - 1;
+        let end = bench.drive(|turn, request| {
+            let (worker, chunk) = match turn.barrier == last {
+                true => (10 + turn.attempt as u8, u32::from(turn.chunk == 0)),
+                false => (HONEST, turn.chunk),
+            };
+            Some((worker, truth(&cut, chunk, &request.query).to_bytes().into()))
+        });
+        assert_eq!((end, bench.journal().attempt() as usize), (Ok(()), last + 3));
+        assert_eq!(bench.rewinds().last(), Some(&last), "{:?}", bench.rewinds());
+        assert!(bench.convicts.len() == last + 2 && !bench.convicts.contains(&address(HONEST)));
+    }
+}
+
+#[test]
 fn a_convicts_opening_takes_the_helper_of_its_chunk_with_it() {
     let (cut, mut bench) = stack();
     let (helper, last) = (bench.assignment.plan.helper_barrier(), bench.barriers() - 1);
