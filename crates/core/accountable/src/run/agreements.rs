@@ -34,21 +34,21 @@ impl Agreement {
         all
     }
 
-    /// The first signer who is no convict, and the replay of its table, unless that is known to be
-    /// true. If the replay convicts, ask again.
+    /// The first signer who is not `uncleared`, and the replay of its table, unless that is known to be
+    /// true. If the replay convicts, or lacks its inputs, add the signer to those and ask again.
     ///
-    /// The first group's table is bound by its opening, so its inquiry must have been settled.
+    /// The first group's table is bound by its opening, so its inquiry must have been held.
     pub fn replay(
         &self,
         assignment: &Arc<Assignment>,
-        convicts: &BTreeSet<Address>,
+        uncleared: &BTreeSet<Address>,
     ) -> Option<(Address, Computation)> {
         let mut tables = self.chunks.iter().map(|&it| (it, &self.tables.entry[it as usize]));
         if tables.clone().any(|(_, table)| table.computed.is_some()) {
             return None;
         }
         let (chunk, reply) = tables.find_map(|(chunk, table)| {
-            Some((chunk, table.reply.as_ref().filter(|it| !convicts.contains(&it.worker()))?))
+            Some((chunk, table.reply.as_ref().filter(|it| !uncleared.contains(&it.worker()))?))
         })?;
         let request = assignment.request(chunk, self.tables.combiner.query());
         (request.place.group() > 0).then(|| {

@@ -77,7 +77,9 @@ impl Audits {
 
 /// How long it takes to earn one sample of this run.
 fn price(journal: &Journal) -> Time {
-    (SECOND << journal.record.outline.log_chunk).div_ceil(REFILL_ROWS_A_SECOND)
+    let outline = &journal.record.outline;
+    ((SECOND << outline.log_chunk) * outline.stacking.group_size() as u64)
+        .div_ceil(REFILL_ROWS_A_SECOND)
 }
 
 impl Proving {

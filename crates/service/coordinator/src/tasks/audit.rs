@@ -97,9 +97,9 @@ pub(super) async fn audit(task: &Audit, shop: &Workshop) -> Result<Audited, Setb
         court.judge(inquiry.signers(), inquiry.replay(&assignment, &court.convicts)).await?;
     }
     for agreement in inquiries.agreements {
-        while let Some((signer, replay)) = agreement.replay(&assignment, &court.convicts) {
+        while let Some((signer, replay)) = agreement.replay(&assignment, &court.uncleared()) {
             court.judge([signer].into(), Some(replay)).await?;
-            if !court.convicts.contains(&signer) {
+            if !court.uncleared().contains(&signer) {
                 break;
             }
         }

@@ -44,6 +44,11 @@ impl<'a> Court<'a> {
         Ok(())
     }
 
+    /// Those whose word vouches for nobody: convicts, and workers whose trials lacked something.
+    pub fn uncleared(&self) -> BTreeSet<Address> {
+        self.convicts.iter().chain(self.untried.keys()).copied().collect()
+    }
+
     /// Returns what it lacked, if anything.
     pub async fn replay(&mut self, computation: Computation) -> Result<Option<Lack>, Setback> {
         Ok(self.compute(&Compute::new(computation, &self.places)).await?.err())
