@@ -3,10 +3,15 @@ pragma solidity ^0.8.25;
 
 import "./ShardproofVerifier.sol";
 /// For a relation that would not fit in one contract. The key, and the code that evaluates the
-/// relation, are in other contracts. The constructor of `Verifier` checks the hash of each.
+/// relation, are in other contracts. `Verifier` checks the hash of each whenever it reads the key,
+/// which it does before it accepts any proof. So its own code says what it accepts, whoever deployed it.
 abstract contract InParts is ShardproofVerifier {
-    /// The contract at this index of the constructor's argument is not that part.
+    /// The contract at this index of the constructor's argument is not that part, or no longer is.
     error WrongPart(uint256 index);
+
+    function check(uint256 index, address part, bytes32 hash) internal view {
+        if (part.codehash != hash) revert WrongPart(index);
+    }
 
     /// Adds a part to the end of `key`, which must be the last thing in memory. Such a part starts
     /// with STOP, so that no call can run it.

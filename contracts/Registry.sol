@@ -20,6 +20,8 @@ contract Registry {
     event Proved(address indexed verifier, bytes32 indexed statement);
 
     error InvalidProof();
+    /// The verifier is an account that delegates (EIP-7702). Its hash says nothing of the code that it runs.
+    error NoContract();
 
     /// Records the statements of one or more proofs, all or none. They share the verifier's pairings.
     /// If all are recorded already nothing is verified, so of two posters who race, neither fails.
@@ -90,6 +92,7 @@ contract Registry {
     /// Returns whether it is new. The caller must then verify it. A verifier cannot change state meanwhile.
     function record(IProofVerifier verifier, bytes32 statement) private returns (bool) {
         if (isProved(address(verifier), statement)) return false;
+        if (address(verifier).code.length == 23) revert NoContract();
         provedBy[address(verifier)][statement] = address(verifier).codehash;
         emit Proved(address(verifier), statement);
         return true;

@@ -35,7 +35,7 @@ A running hash would cost `commit` one more read. So its caller repeats the last
 
 - Anybody could void a span's proof by settling its first batch alone, since a span had to start at the first unsettled batch. A span may now start earlier.
 - A false verifier could record statements, destroy itself in the same transaction, and leave its address to a true one. The recorded word is now the hash of the verifier's code, and counts only while that code is there.
-  That does not cover the parts of a split verifier whose constructor was forged, so a rollup should deploy its own verifier.
+  A split verifier checks its parts at every call, so that hash covers them too.
 
 ## Chained roots
 

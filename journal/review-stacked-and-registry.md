@@ -10,9 +10,9 @@ It found no forgery against a verifier, no way to frame a worker, and no liar th
 | | severity | finding | state |
 |---|---|---|---|
 | 1 | high | One small request exhausted the memory of a worker or a judge. | fixed |
-| 2 | high | A false verifier could leave false statements at a true verifier's address. | fixed, but for a verifier in parts |
+| 2 | high | A false verifier could leave false statements at a true verifier's address. | fixed |
 | 3 | medium | Anybody could make a span's proof useless. | fixed |
-| 4 | low | False openings cost a stacked run much more than a run in one slot. | open |
+| 4 | low | False openings cost a stacked run much more than a run in one slot. | fixed for the leader |
 
 ### 1. The chunk function was not total
 
@@ -32,9 +32,11 @@ So a sequencer could deploy a contract that accepts everything, record false sta
 The registry now stores the hash of the verifier's code, and compares it when asked.
 `what_a_false_verifier_recorded_does_not_pass_to_a_true_one_at_its_address` makes that attack with `CREATE2`, and failed before the fix.
 
-**What is left.** The hash does not cover code that the verifier calls. A hostile deployer could give a verifier in parts a constructor that skips the check of its parts, and replace those in the same way.
+**What was left.** The hash does not cover code that the verifier calls. A hostile deployer could give a verifier in parts a constructor that skips the check of its parts, and replace those in the same way.
 An EIP-7702 account has the same gap. Neither was tried. So a rollup must deploy its verifier itself, and users who distrust the deployer must check the creating transaction as well as the code.
-Checking each part's hash at every call would close the first gap.
+
+Both gaps have since been closed. A verifier checks each part's hash whenever it reads its key, and the registry refuses an account that delegates.
+The tests are `a_verifier_takes_only_its_own_parts_in_their_order` and `an_account_that_delegates_to_a_verifier_records_nothing`.
 
 ### 3. Settling one batch voided a span
 
@@ -57,6 +59,9 @@ The last attempt keeps only replayed answers on purpose, since false selectors p
 
 With lanes, a discarded `open` takes its chunk's `helper` with it. `Blame::rewind` then sees that an honest worker's answer is discarded, and so discards the whole of every chunk that failed.
 Whether `helper` would be enough there needs an argument about the bound on attempts, which the review did not make.
+
+The last attempt now tries the proof with the true openings first, and the leader computes more only if that fails. The test is `false_openings_alone_cost_the_last_attempt_only_the_openings`.
+With lanes the earlier attempts still go back to `wires`. That costs the fleet, and is within [the bound on lies](../docs/scheduling.md#the-bound-on-lies).
 
 ## What was examined
 

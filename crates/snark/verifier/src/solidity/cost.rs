@@ -57,7 +57,7 @@ impl ContractForm {
             + if key.log_slots == 0 { 0 } else { 2_300 }
             + match self {
                 Self::Whole => key.to_bytes().len() + compiled_bytes(&key.relation) * 7 / 8,
-                Self::Split => 180 + 42 * self.parts(key),
+                Self::Split => 390 + 118 * self.parts(key),
             }
     }
 
@@ -110,7 +110,7 @@ impl Parts {
         let frame = self.values + columns.fixed + columns.cells() + self.shared;
         let calls = self.relation.len() * (300 + 3 * frame + memory(frame));
         (
-            2_600 * self.count() + 3 * key_words + memory(key_words.max(frame)),
+            2_770 * self.count() + 3 * key_words + memory(key_words.max(frame)),
             calls + 3 * frame + 32 * relation.polynomials().nodes().len(),
         )
     }

@@ -68,11 +68,10 @@ contract Part{index} {{
             .collect();
         let check = |(index, code): (usize, &Vec<u8>)| {
             let hash = hex::encode(Keccak256::digest(code));
-            format!(
-                "        part{index} = parts[{index}];
-        if (part{index}.codehash != 0x{hash}) revert WrongPart({index});\n"
-            )
+            format!("        check({index}, part{index}, 0x{hash});\n")
         };
+        let sets: String =
+            (0..count).map(|index| format!("        part{index} = parts[{index}];\n")).collect();
         let checks: String = self.numbered().map(check).collect();
         let reads: String = (0..self.key.len())
             .map(|index| format!("        extend(key, part{index});\n"))
@@ -83,9 +82,14 @@ contract Part{index} {{
         format!(
             "{fields}
     constructor(address[{count}] memory parts) {{
+{sets}        checkParts();
+    }}
+
+    function checkParts() private view {{
 {checks}    }}
 
     function verifyingKey() public view override returns (bytes memory key) {{
+        checkParts();
         key = new bytes(0);
 {reads}    }}
 

@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 use std::ops::{Mul, Sub};
 
-use alloy_sol_types::{SolCall, sol};
+use alloy_sol_types::{SolCall, SolError, sol};
 use ark_ff::Field;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
-use revm::primitives::Address;
+use revm::primitives::{Address, U256};
 use shardproof_circuit::gadgets::Poseidon;
 use shardproof_circuit::{Builder, Circuit, Requirement, Width, Witness};
 use shardproof_conformance::reference::Instance;
@@ -22,6 +22,7 @@ use crate::{calldata, check, solc, verifyCall};
 
 sol! {
     function verifyingKey() returns (bytes);
+    error WrongPart(uint256);
 }
 
 pub fn poseidon(left: u64) -> (Circuit, Witness) {
@@ -154,6 +155,18 @@ fn a_verifier_takes_only_its_own_parts_in_their_order() {
     let mut other = case.clone();
     other.public[0][31] ^= 1;
     assert!(!accepts(chain, verifier, &other));
+
+    // A deployer who skipped the constructor could do this before it registers a false statement.
+    let spares = deploy_parts(chain, codes);
+    for (at, &part) in parts.iter().enumerate() {
+        chain.replace_code(part, spares[(at + 1) % parts.len()]);
+        let result = chain.send(verifier, calldata(&case), PLENTY);
+        assert!(!result.is_success() || result.output().unwrap().last() == Some(&0), "part {at}");
+        let result = chain.send(verifier, verifyingKeyCall {}.abi_encode(), PLENTY);
+        assert_eq!(result.output().unwrap()[..], WrongPart(U256::from(at)).abi_encode());
+        chain.replace_code(part, spares[at]);
+    }
+    assert!(accepts(chain, verifier, &case));
 }
 
 /// The interpolation of a round is written out for its degree.

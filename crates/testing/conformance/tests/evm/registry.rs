@@ -18,6 +18,7 @@ sol! {
     function isProved(address verifier, bytes32 statement) returns (bool);
     function countProved(address[] verifiers, bytes32[] statements) returns (uint64);
     error InvalidProof();
+    error NoContract();
 }
 
 /// Witnesses with these public inputs. The circuit allows any, and `variant` changes its key.
@@ -121,6 +122,14 @@ fn a_verifier_does_not_inherit_what_other_code_recorded_at_its_address() {
     assert!(!registry.has(address, &own));
     assert_eq!(registry.register(address, &[&other]), invalid());
     assert!(registry.register(address, &[&own]).is_ok() && registry.has(address, &own));
+}
+
+#[test]
+fn an_account_that_delegates_to_a_verifier_records_nothing() {
+    let (case, account) = (small(0, &[&[5]]), Address::repeat_byte(7));
+    let mut registry = Registry::deploy(&[&case]);
+    registry.chain.delegate(account, registry.verifiers[0]);
+    assert_eq!(registry.register(account, &[&case]), Err(NoContract {}.abi_encode()));
 }
 
 #[test]
