@@ -73,7 +73,7 @@ impl Stacking {
     }
 
     /// `Σ eq(point, k)` over the groups `k` that hold a witness.
-    pub(crate) fn live(self, point: &[Fr]) -> Fr {
+    pub fn live(self, point: &[Fr]) -> Fr {
         let last = self.groups().saturating_sub(1);
         point.iter().zip(0..).fold(Fr::ONE, |live, (&u, bit)| match last.unbounded_shr(bit) & 1 {
             1 => Fr::ONE - u + u * live,

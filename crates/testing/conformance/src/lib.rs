@@ -5,6 +5,7 @@ pub mod circuits;
 pub mod forged;
 pub mod opening;
 pub mod reference;
+pub mod simulated;
 pub mod tampered;
 pub mod vectors;
 

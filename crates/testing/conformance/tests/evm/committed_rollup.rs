@@ -228,6 +228,19 @@ fn anybody_may_settle_and_only_the_sequencer_may_do_more() {
     assert_eq!(rig.settle(&[a]), Ok(1));
 }
 
+/// Commits 32 batches, registers `prove`'s proof of their inputs, and settles. Those two come last.
+pub fn settle_32(prove: impl Fn(&[Fr]) -> Case) -> Registry {
+    let mut rig = Rig::with_keys_of(&[&prove(&[Fr::from(1)])]);
+    let roots = std::array::from_fn::<_, 32, _>(|it| 1 + it as u64);
+    let batches = rig.commit_all(&Batch::default(), roots);
+    let span = Vec::from_iter(&batches);
+    rig.registry
+        .register(rig.registry.verifiers[0], &[&prove(&inputs_of(&span).concat())])
+        .unwrap();
+    rig.send(settle_call(&span)).unwrap();
+    rig.registry
+}
+
 /// `--nocapture` shows the figures. The budget leaves room for the rounds and columns of a large circuit.
 #[test]
 fn a_stacked_span_of_32_is_within_its_gas_budget_and_one_key_serves_any_length() {

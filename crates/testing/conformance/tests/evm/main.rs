@@ -5,6 +5,7 @@ mod chain;
 mod committed_rollup;
 mod cost;
 mod drawn;
+mod full_size;
 mod large;
 mod r1cs;
 mod registry;
