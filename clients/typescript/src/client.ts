@@ -156,7 +156,7 @@ export class Client {
         proof = await this.call<PublishedProof>("GET", `/v1/batches/${batch}/proof`);
         if (!statement) return proof;
       }
-      if (job.state === "failed" || job.state === "skipped") throw new NotPublished(job);
+      if (["failed", "skipped", "spanned"].includes(job.state)) throw new NotPublished(job);
     }
   }
 

@@ -88,7 +88,9 @@ impl Keep {
         let runs = records.proving.journals.values().map(|journal| journal.record.inputs.upload);
         let doubts = records.proving.doubts.values().map(|doubt| doubt.upload);
         let calculators = records.ledger.tenants.values().flat_map(|it| it.calculators.values());
+        let for_spans = records.ledger.tenants.values().flat_map(|it| it.kept.values());
         let kept = witnesses.map(|it| it.upload).chain(calculators.map(|it| it.upload));
+        let kept = kept.chain(for_spans.map(|it| it.upload));
         Self {
             uploads: kept.chain(runs).chain(doubts).collect(),
             journals: records.proving.journals.keys().copied().collect(),

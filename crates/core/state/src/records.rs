@@ -5,6 +5,7 @@ mod job;
 mod reading;
 mod receipt;
 mod run;
+mod span;
 mod stored;
 mod verdicts;
 
@@ -19,6 +20,7 @@ pub use self::{
     reading::*,
     receipt::ReceiptRecord,
     run::*,
+    span::{KeptRecord, SpanPlan, SpanningRecord},
     stored::{Stored, copy_of},
     verdicts::*,
 };

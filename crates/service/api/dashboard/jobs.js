@@ -70,7 +70,7 @@ function progress(job) {
   if (job.failure) return note(job.failure.reason);
   if (job.waiting) {
     const batch = `#${job.waiting.batch}`;
-    const awaited = { workers: "workers", turn: "its turn", batch, twin: `the proof of ${batch}` };
+    const awaited = { workers: "workers", turn: "its turn", batch, twin: `the proof of ${batch}`, span: "its span" };
     return note(`waits for ${awaited[job.waiting.for]}`);
   }
   if (job.state === "proving") {
@@ -78,6 +78,7 @@ function progress(job) {
     return el("div.pips", null, pips, job.attempts > 1 && note(`attempt ${job.attempts}`));
   }
   if (job.state === "skipped") return note("");
+  if (job.state === "spanned") return note(`in span ${job.span}`);
   if (!job.attempts) return note("proved before");
   return note(job.attempts > 1 ? `${count(job.attempts, "attempt")}, blame ${duration(job.blame_ms)}` : `circuit ${short(job.circuit)}`);
 }

@@ -16,6 +16,7 @@ pub mod progress;
 mod provenance;
 mod service;
 pub mod signals;
+mod spans;
 mod symbols;
 mod trimming;
 

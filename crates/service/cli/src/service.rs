@@ -4,7 +4,7 @@ use std::{fmt::Write, path::PathBuf, pin::pin, time::Duration};
 
 use anyhow::Result;
 use shardproof_client::{Client, ClientConfig, Error};
-use shardproof_protocol::api::{ErrorCode, JobState, JobStatus, Waiting};
+use shardproof_protocol::api::{ErrorCode, JobState, JobStatus, Waiting, owner_of};
 
 use crate::output::{Outcome, Output};
 
@@ -43,6 +43,26 @@ impl Service {
 
 pub fn default_cache() -> Option<PathBuf> {
     Some(std::env::home_dir()?.join(".cache/shardproof"))
+}
+
+/// Which of a tenant's jobs a command reads.
+#[derive(clap::Args, Clone, Copy)]
+pub struct Series {
+    // It changes what is read, and is no trade-off. See journal/spans.md.
+    /// Take the tenant's spans in place of its batches. Numbers are then those of spans.
+    #[arg(long)]
+    pub spans: bool,
+}
+
+impl Series {
+    pub fn of(self, client: Client) -> Client {
+        if self.spans { client.spans() } else { client }
+    }
+
+    /// What one of them is called.
+    pub fn noun(self) -> &'static str {
+        if self.spans { "span" } else { "batch" }
+    }
 }
 
 /// The arguments of a command that acts on one batch.
@@ -102,12 +122,19 @@ pub fn report(job: &JobStatus, output: Output) -> Result<Outcome> {
     }
 }
 
+fn kind(job: &JobStatus) -> &'static str {
+    if owner_of(&job.tenant) == job.tenant { "batch" } else { "span" }
+}
+
 pub fn describe(job: &JobStatus) -> String {
-    let mut text = format!("batch {}: {}", job.batch, format!("{:?}", job.state).to_lowercase());
+    let mut text =
+        format!("{} {}: {}", kind(job), job.batch, format!("{:?}", job.state).to_lowercase());
     let _ = match (&job.failure, job.waiting, job.state) {
         (Some(failure), ..) => write!(text, ": {}", failure.reason),
         (_, Some(Waiting::Workers), _) => write!(text, ", waiting for workers"),
         (_, Some(Waiting::Turn), _) => write!(text, ", waiting for its turn"),
+        (_, Some(Waiting::Span), _) => write!(text, ", waiting for its span"),
+        (.., JobState::Spanned) => write!(text, ", in span {}", job.span.unwrap_or_default()),
         (_, Some(Waiting::Twin { batch }), _) => {
             write!(text, ", waiting for the proof of batch {batch}")
         }

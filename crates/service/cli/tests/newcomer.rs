@@ -48,25 +48,37 @@ const TUTORIAL: &str = include_str!("../../../../docs/tutorial.md");
 #[test]
 fn the_tutorial_ends_with_its_proof_on_the_chain() {
     // A reader waits for a program in the background to start, and a script has to be told to.
-    let script = commands(TUTORIAL, &["8545"])
-        .replace("--workers 4 &", "--workers 4 & until [ -e cluster/tenant.env ]; do sleep 1; done")
-        .replace("anvil.log &", "anvil.log & until grep -qs Listening anvil.log; do sleep 1; done")
-        .replace("\ncd tutorial", "\ncd tutorial; export RPC_URL=http://127.0.0.1:$PORT_8545");
+    let waits = [
+        ("--workers 4 &", " until [ -e tutorial/cluster/tenant.env ]; do sleep 1; done"),
+        ("--size 2 &", "> span.log & until grep -qs 'spans go on' span.log; do sleep 1; done"),
+        ("anvil.log &", " until grep -qs Listening tutorial/anvil.log; do sleep 1; done"),
+    ];
+    let wait = |script: String, (start, wait): (&str, &str)| {
+        script.replace(start, &format!("{start}{wait}"))
+    };
+    let script = waits.into_iter().fold(commands(TUTORIAL, &["8545"]), wait).replace(
+        "compile tutorial\n",
+        "compile tutorial\nexport RPC_URL=http://127.0.0.1:$PORT_8545\n",
+    );
     let stdout = run(&(script + ANOTHER_VERIFIER));
     let said = stdout.lines().filter(|it| it.starts_with("settled") || it.contains("no proof yet"));
     let said = Vec::from_iter(said.map(|line| line.split(',').next().unwrap()));
     let waits = "the registry has no proof yet that starts at batch 2";
     assert_eq!(said, ["settled batches 0 to 1", waits, "settled batches 2 to 2"], "{stdout}");
+    for news in ["span 0 recorded", "span 1 recorded"] {
+        assert!(stdout.contains(news), "{stdout}");
+    }
 }
 
 /// After the tutorial, the rollup changes its verifier. A proof under the old one no longer counts.
 const ANOTHER_VERIFIER: &str = r#"
-sequencer() { node ../examples/committed-rollup/sequencer.mjs "$@"; }
-NEXT=$(sequencer change Verifier.sol 2)
+sequencer() { node examples/committed-rollup/sequencer.mjs "$@"; }
+NEXT=$(sequencer change tutorial/Verifier.sol 2)
 sequencer commit 1 more
-shardproof submit --circuit "$CIRCUIT" --batch 1 --input more --wait
+shardproof submit --circuit "$CIRCUIT" --batch 2 --input more --wait
+shardproof span --until 3
 for verifier in "$SHARDPROOF_VERIFIER" "$NEXT"; do
-  shardproof relay --verifier "$verifier" --confirmations 1 --from 1 --until 2 \
+  shardproof relay --spans --verifier "$verifier" --confirmations 1 --from 1 --until 2 \
     --signer-url "$RPC_URL" --account 0x70997970C51812dc3A010C7d01b50e0d17dc79C8
   sequencer settle
 done

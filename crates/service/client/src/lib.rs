@@ -29,6 +29,7 @@ mod shards;
 mod silence;
 mod sliced;
 mod source;
+mod spans;
 mod submit;
 mod transport;
 mod way;
@@ -86,13 +87,19 @@ pub struct Client {
     keys: Arc<KeyCache>,
     /// The one whose feeds it reads, if it reads only one.
     cell: Option<u32>,
+    reads_spans: bool,
 }
 
 impl Client {
     /// It connects only when it is first used.
     pub fn new(config: ClientConfig) -> Result<Self, Error> {
         let transport = Arc::new(Transport::new(&config)?);
-        Ok(Self { transport, keys: Arc::new(KeyCache::new(config.cache)), cell: None })
+        Ok(Self {
+            transport,
+            keys: Arc::new(KeyCache::new(config.cache)),
+            cell: None,
+            reads_spans: false,
+        })
     }
 
     /// The address of the coordinator that leads the client's cell now. An operator's is cell 0.

@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 use serde_reflection::{Tracer, TracerConfig};
 use shardproof_accountable::{Finding, Findings, Head};
 use shardproof_coordinator::records::*;
-use shardproof_protocol::api::{Credit, Receipt, ReceiptLine, WorkerReceipt};
+use shardproof_protocol::api::{Credit, Receipt, ReceiptLine, SpanMode, WorkerReceipt};
 use shardproof_protocol::{Address, Id, Identity, SignedReceipt};
 use shardproof_prover::{Scheme, Step};
 use shardproof_store::FORMAT;
@@ -31,6 +31,7 @@ fn no_record_changes_its_shape_unless_the_format_changes_its_number() {
         Head,
         Credit,
         Scheme,
+        SpanMode,
         Stage,
         Step,
         Stored, //
@@ -40,9 +41,11 @@ fn no_record_changes_its_shape_unless_the_format_changes_its_number() {
         FeedHead,
         Findings,
         JobRecord,
+        KeptRecord,
         Manifest,
         ProofRecord,
         RunRecord,
+        SpanningRecord,
         WorkerReceipt,
         UploadRecord,
         VerdictRecord,

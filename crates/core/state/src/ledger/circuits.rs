@@ -6,7 +6,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use shardproof_circuit::Digest;
 use shardproof_protocol::{
     Id, JobName,
-    api::{ApiError, ErrorCode},
+    api::{ApiError, ErrorCode, owner_of},
 };
 use shardproof_prover::CutKey;
 use shardproof_writes::Write;
@@ -118,7 +118,7 @@ impl Ledger {
 
     /// How the tenant's circuit was cut, even if it is retired or its key is lost.
     pub fn cut(&self, tenant: &str, circuit: Digest) -> Option<Cut> {
-        self.tenants.get(tenant)?.circuits.get(&circuit).copied()
+        self.tenants.get(owner_of(tenant))?.circuits.get(&circuit).copied()
     }
 
     pub(super) fn active_circuits(&self, tenant: &str) -> impl Iterator<Item = (Digest, &Cut)> {
@@ -149,7 +149,7 @@ impl Ledger {
         upload: Id,
     ) -> Result<RunSpec, ApiError> {
         let key = self.circuit(&job.tenant, circuit)?;
-        let cut = self.tenants[&job.tenant].circuits[&circuit].key;
+        let cut = self.tenants[owner_of(&job.tenant)].circuits[&circuit].key;
         Ok(RunSpec { job, circuit, cut, key, witnesses, statement, upload })
     }
 }

@@ -4,7 +4,7 @@
 //! ledger refuses every call of a tenant that is not its own, however that call was routed.
 
 use shardproof_protocol::Id;
-use shardproof_protocol::api::{ApiError, ErrorCode};
+use shardproof_protocol::api::{ApiError, ErrorCode, owner_of};
 
 use super::Ledger;
 use crate::records::{Directory, key, put};
@@ -27,6 +27,7 @@ impl Ledger {
 
     /// While there is one cell, no home is recorded. Whoever has used cell 0 by then stays there.
     pub fn home(&self, tenant: &str) -> Option<u32> {
+        let tenant = owner_of(tenant);
         let is_native = self.directory.cells.is_empty() || self.tenants.contains_key(tenant);
         self.directory.homes.get(tenant).copied().or((self.cell == 0 && is_native).then_some(0))
     }
@@ -36,7 +37,11 @@ impl Ledger {
         let home = self.home(tenant).unwrap_or_else(|| {
             let Directory { cells, homes } = &self.directory;
             let mut counts = vec![0; cells.len() + 1];
-            counts[0] = self.tenants.keys().filter(|name| !homes.contains_key(*name)).count();
+            counts[0] = self
+                .tenants
+                .keys()
+                .filter(|&it| it == owner_of(it) && !homes.contains_key(it))
+                .count();
             for &home in homes.values() {
                 counts.get_mut(home as usize).into_iter().for_each(|count| *count += 1);
             }

@@ -37,7 +37,9 @@ impl Ledger {
                 self.fail(run, Cause::Cancelled.with("the tenant cancelled it; retry or skip it"))
             }
             Stage::Failed(_) => {}
-            Stage::Proved(_) => return Err(conflict(batch, "is already proved")),
+            Stage::Proved(_) | Stage::Spanned(_) => {
+                return Err(conflict(batch, "is already proved"));
+            }
             Stage::Skipped => return Err(conflict(batch, "is skipped")),
         }
         Ok(())
@@ -47,7 +49,7 @@ impl Ledger {
     pub fn retry(&mut self, tenant: &str, batch: u64, prior: &Prior) -> Result<(), ApiError> {
         let job = self.unarchived(tenant, batch)?.clone();
         let statement = match (&job.stage, job.statement) {
-            (Stage::Live { .. } | Stage::Proved(_), _) => return Ok(()),
+            (Stage::Live { .. } | Stage::Proved(_) | Stage::Spanned(_), _) => return Ok(()),
             (Stage::Failed(_), Some(statement)) => statement,
             _ => return Err(conflict(batch, "is skipped, which is final")),
         };
@@ -74,7 +76,9 @@ impl Ledger {
         let known = self.tenant(tenant).jobs.get(&batch).cloned();
         match known.as_ref().map(|job| &job.stage) {
             Some(Stage::Skipped) => {}
-            Some(Stage::Proved(_)) => return Err(conflict(batch, "is already proved")),
+            Some(Stage::Proved(_) | Stage::Spanned(_)) => {
+                return Err(conflict(batch, "is already proved"));
+            }
             Some(Stage::Live { .. }) => return Err(conflict(batch, "is live; cancel it first")),
             Some(Stage::Failed(_)) | None => {
                 self.check_archive(tenant, batch)?;
@@ -124,7 +128,8 @@ impl Ledger {
             let earlier = self.tenant(tenant).jobs.get(&batch).map_or(0, |job| job.runs);
             (job.runs, job.effort) = (earlier + 1, Effort::default());
         }
-        self.conclude(tenant, batch, job, Stage::Proved(proved.stored().clone()), Vec::new());
+        let kept = Vec::from_iter(self.keep(tenant, batch, &job));
+        self.conclude(tenant, batch, job, Stage::Proved(proved.stored().clone()), kept);
     }
 
     /// The run's journal is damaged, so a fresh run takes its place. The tenant sees no difference.
@@ -174,7 +179,8 @@ impl Ledger {
         let JobName { tenant, batch, run } = name;
         (job.stage, job.runs) = (Stage::Live { run }, job.runs + 1);
         let statement = job.statement.expect("a job with a witness has a statement");
-        job.follows = self.live_twin(&tenant, statement).is_some() || self.is_held_back(&tenant);
+        job.follows =
+            self.live_twin(&tenant, statement).is_some() || self.gets_no_run_yet(&tenant, batch);
         job.effort = Effort::default();
         let starts = (!job.follows).then_some(starts);
         (job.deadline, job.finished_at) = (self.now + job.allowance, None);

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use shardproof_circuit::Digest;
-use shardproof_protocol::Id;
+use shardproof_protocol::{Id, api::owner_of};
 use shardproof_writes::Write;
 
 use super::Ledger;
@@ -27,6 +27,7 @@ impl Ledger {
             self.fail(run, Cause::DeadlinePassed.with(reason));
         }
 
+        self.settle_spans();
         self.promote_followers();
 
         if now >= self.next_noting {
@@ -56,12 +57,13 @@ impl Ledger {
         }
     }
 
-    /// Those that are open, those whose witness a job may still need, and those of calculators.
+    /// Those that are open, those whose witness a job or a span may still need, and those of calculators.
     pub fn uploads_in_use(&self) -> BTreeSet<Id> {
         let jobs = self.tenants.values().flat_map(|tenant| tenant.jobs.values());
         let witnesses = jobs.filter(|job| job.has_witness()).flat_map(|job| &job.witness);
         let kept = self.uploads.keys().copied().chain(self.calculator_folders());
-        kept.chain(witnesses.map(|witness| witness.upload)).collect()
+        let for_spans = self.tenants.values().flat_map(|tenant| tenant.kept.values());
+        kept.chain(witnesses.map(|it| it.upload)).chain(for_spans.map(|it| it.upload)).collect()
     }
 
     /// Those whose job its tenant has skipped.
@@ -86,6 +88,7 @@ impl Ledger {
                     records,
                 });
             }
+            self.tenants.get(owner_of(name)).filter(|it| it.unarchived_circuits.is_empty())?;
             let published = tenant.next_batch - tenant.floor;
             let end = tenant.floor + Shelf::size(published, self.limits.recent_batches)?;
             let mut records = Vec::new();

@@ -194,6 +194,19 @@ impl Ledger {
             .retry_after((wait / 1000).clamp(200, 30_000)))
     }
 
+    /// Whether one more batch would be let in, if nothing made way for it.
+    pub(super) fn check_room(
+        &self,
+        tenant: &str,
+        batch: u64,
+        new: Statement,
+    ) -> Result<(), ApiError> {
+        let bytes = self.witness_bytes(tenant, new);
+        self.check_queue(tenant, batch)?;
+        self.check_storage(tenant, "this witness", bytes, ErrorCode::QueueFull)?;
+        self.check_uploads(tenant, new, |limit| limit)
+    }
+
     /// For one more upload.
     pub(super) fn make_room(
         &mut self,
@@ -298,7 +311,7 @@ impl Ledger {
         uploads.chain(kept.filter_map(|(_, job)| job.statement))
     }
 
-    fn stored_bytes(&self, tenant: &str) -> u64 {
+    pub(super) fn stored_bytes(&self, tenant: &str) -> u64 {
         let witnesses = self.witnesses(tenant);
         let unfinished = self.tenants.get(tenant).map(|tenant| tenant.unfinished_circuits.values());
         let keys = self.registered(tenant).chain(unfinished.into_iter().flatten().copied());
@@ -306,6 +319,7 @@ impl Ledger {
             self.tenants.get(tenant).into_iter().flat_map(|it| it.calculators.values());
         let kept = keys.map(|size| size.stored).chain(calculators.map(|it| 2 * it.bytes));
         let retired = self.tenants.get(tenant).into_iter().flat_map(|it| it.retired.values());
+        let kept = kept.chain([self.kept_bytes(tenant)]);
         kept.chain(retired.copied()).chain(witnesses.map(|it| self.witness_bytes(tenant, it))).sum()
     }
 

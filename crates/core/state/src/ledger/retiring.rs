@@ -6,7 +6,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use shardproof_circuit::Digest;
-use shardproof_protocol::api::{ApiError, ErrorCode};
+use shardproof_protocol::api::{ApiError, ErrorCode, owner_of, spans_of};
 use shardproof_prover::CutKey;
 use shardproof_writes::Write;
 
@@ -46,6 +46,7 @@ impl Ledger {
         }
         self.check_keys(name)?;
         self.check_idle(name, circuit)?;
+        self.check_unspanned(name, circuit)?;
         if self.tenants[name].retired.len() >= RETIRED_PER_TENANT {
             let message = format!("a tenant may have {RETIRED_PER_TENANT} retired circuits");
             return Err(ApiError::new(ErrorCode::Forbidden, message));
@@ -82,9 +83,27 @@ impl Ledger {
         Err(ApiError::new(ErrorCode::Conflict, format!("circuit {circuit} is in use by {user}")))
     }
 
+    /// Nor must a span, or a batch that is kept for one.
+    fn check_unspanned(&self, name: &str, circuit: Digest) -> Result<(), ApiError> {
+        let series = spans_of(name);
+        let spans = self.tenants.get(&series).into_iter().flat_map(|it| it.unpublished());
+        let mut users =
+            (spans.filter(|(_, job)| job.has_witness()).flat_map(|(_, job)| job.statement))
+                .chain(self.tenants[name].kept.values().map(|kept| kept.statement));
+        if users.any(|statement| statement.circuit == circuit) {
+            let message = format!(
+                "circuit {circuit} is in use by a span: wait for it, or run `shardproof span --off`"
+            );
+            return Err(ApiError::new(ErrorCode::Conflict, message));
+        }
+        Ok(())
+    }
+
     /// Whether the tenant has retired it, and not registered it since.
     pub fn is_retired(&self, tenant: &str, circuit: Digest) -> bool {
-        self.tenants.get(tenant).is_some_and(|tenant| tenant.retired.contains_key(&circuit))
+        self.tenants
+            .get(owner_of(tenant))
+            .is_some_and(|tenant| tenant.retired.contains_key(&circuit))
     }
 
     /// The retired circuits of all tenants that still have shards.

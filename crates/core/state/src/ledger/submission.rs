@@ -138,7 +138,7 @@ impl Ledger {
         let id = self.fresh_id();
         let spec = self.spec(JobName { tenant: tenant.into(), batch, run: id }, statement, id)?;
         self.commit(vec![put(key::upload(id), &record)]);
-        if !self.has_twin(tenant, batch, statement) && !self.is_held_back(tenant) {
+        if !self.has_twin(tenant, batch, statement) && !self.gets_no_run_yet(tenant, batch) {
             self.events.push_back(Event::Opened(spec, public));
         }
         self.uploads
@@ -177,7 +177,8 @@ impl Ledger {
         let Some(open) = self.uploads.get_mut(&upload) else { return };
         open.touched = self.now;
         let Statement { circuit, witnesses, .. } = open.record.statement;
-        let cut = self.tenants.get(&open.record.tenant).and_then(|it| it.circuits.get(&circuit));
+        let owner = self.tenants.get(api::owner_of(&open.record.tenant));
+        let cut = owner.and_then(|it| it.circuits.get(&circuit));
         let known = cut.and_then(|cut| self.circuits.get(&cut.key));
         let chunks = known.map_or(0, |known| known.key.chunks.len());
         if (number as usize) < chunks * usize::from(witnesses) && !open.slices.contains_key(&number)
@@ -246,7 +247,7 @@ impl Ledger {
         // The first run carries the early work on, if that was done on these very slices.
         let keeps_early = witness.is_ok()
             && self.live_twin(tenant, statement).is_none()
-            && !self.is_held_back(tenant)
+            && !self.gets_no_run_yet(tenant, batch)
             && slices.map(|(_, slice)| slice).eq(early.values());
         if !keeps_early {
             self.drop_early(id);
@@ -268,14 +269,15 @@ impl Ledger {
     fn needs_no_witness(&mut self, upload: &UploadRecord, prior: &Prior) -> Result<bool, ApiError> {
         let UploadRecord { ref tenant, batch, statement, allowance } = *upload;
         self.check_window(tenant, batch)?;
+        self.check_plan(tenant, batch, statement)?;
         let known = match batch < self.floor(tenant) {
             true => Some(prior.job.as_ref().ok_or_else(moved_on)?),
             false => self.tenant(tenant).jobs.get(&batch),
         };
         match known.map(|job| (&job.stage, job.states(statement))) {
             Some((Stage::Skipped, _)) => Err(conflict(batch, "is skipped, which is final")),
-            Some((Stage::Live { .. } | Stage::Proved(_), true)) => Ok(true),
-            Some((Stage::Live { .. } | Stage::Proved(_), false)) => {
+            Some((Stage::Live { .. } | Stage::Proved(_) | Stage::Spanned(_), true)) => Ok(true),
+            Some((Stage::Live { .. } | Stage::Proved(_) | Stage::Spanned(_), false)) => {
                 Err(conflict(batch, "belongs to another statement"))
             }
             Some((Stage::Failed(_), _)) | None => {

@@ -13,7 +13,7 @@ use shardproof_protocol::{
 
 use super::KeySize;
 use crate::{
-    records::{CalculatorRecord, Cut, JobRecord, TenantRecords},
+    records::{CalculatorRecord, Cut, JobRecord, KeptRecord, SpanningRecord, TenantRecords},
     time::Time,
 };
 
@@ -30,6 +30,8 @@ pub struct Tenant {
     /// The folder of the calculator that is being stored.
     pub arriving_calculator: Option<Id>,
     pub jobs: BTreeMap<u64, JobRecord>,
+    pub kept: BTreeMap<u64, KeptRecord>,
+    pub spanning: SpanningRecord,
     /// The first batch that is not archived.
     pub floor: u64,
     /// The first batch that is neither published nor skipped.
@@ -44,6 +46,8 @@ impl Tenant {
             retired,
             calculators,
             mut jobs,
+            kept,
+            spanning,
             floor,
             time_left,
             unreadable,
@@ -64,6 +68,8 @@ impl Tenant {
             calculators,
             arriving_calculator: None,
             jobs,
+            kept,
+            spanning,
             floor,
             next_batch: floor,
             unreadable,

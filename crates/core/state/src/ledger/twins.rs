@@ -15,6 +15,7 @@ impl Ledger {
     /// The live batch that a job with this statement would follow.
     pub(super) fn live_twin(&self, tenant: &str, statement: Statement) -> Option<u64> {
         let twins = self.tenants.get(tenant)?.live().filter(|(.., job)| job.states(statement));
+        let twins = twins.filter(|&(_, batch, job)| !self.waits_for_span(tenant, batch, job));
         twins.min_by_key(|(.., job)| job.follows).map(|(_, batch, _)| batch)
     }
 
@@ -33,7 +34,12 @@ impl Ledger {
         }
     }
 
-    /// Starts the jobs that have no run, unless a twin has one or their tenant is held back.
+    /// Whether a new job waits with no run, even if it has no twin.
+    pub(super) fn gets_no_run_yet(&self, tenant: &str, batch: u64) -> bool {
+        self.is_held_back(tenant) || self.is_left_to_span(tenant, batch)
+    }
+
+    /// Starts the jobs that have no run, unless a twin has one or they must still wait.
     /// It looks only at the records, so a new leader does what the last one left undone.
     pub(super) fn promote_followers(&mut self) {
         let mut promoted = Vec::new();
@@ -42,16 +48,21 @@ impl Ledger {
             let running = tenant.live().filter(|(.., job)| !job.follows);
             let mut running: BTreeSet<_> = running.map(|(.., job)| digest(job)).collect();
             let ready = tenant.live().filter(|(.., job)| self.unread_key_of(name, job).is_none());
+            let ready = ready.filter(|&(_, batch, _)| !self.is_left_to_span(name, batch));
             let first = ready.filter(|(.., job)| running.insert(digest(job)));
             promoted.extend(first.map(|(run, batch, _)| (name.clone(), batch, run)));
         }
         for (tenant, batch, run) in promoted {
-            let job = JobRecord { follows: false, ..self.tenants[&tenant].jobs[&batch].clone() };
-            let name = JobName { tenant: tenant.clone(), batch, run };
-            if let Some(starts) = self.run_or_fail(name, &job) {
-                tracing::info!(tenant, batch, %run, "it no longer waits for a twin or for receipts");
-                self.record(&tenant, batch, job, Vec::new(), Some(starts));
-            }
+            self.promote(JobName { tenant, batch, run });
+        }
+    }
+
+    pub(super) fn promote(&mut self, name: JobName) {
+        let JobName { tenant, batch, run } = name.clone();
+        let job = JobRecord { follows: false, ..self.tenants[&tenant].jobs[&batch].clone() };
+        if let Some(starts) = self.run_or_fail(name, &job) {
+            tracing::info!(tenant, batch, %run, "it no longer waits for a twin, a span or receipts");
+            self.record(&tenant, batch, job, Vec::new(), Some(starts));
         }
     }
 }

@@ -18,6 +18,7 @@ pub fn status_of(tenant: &str, batch: u64, job: &JobRecord, next_batch: u64) -> 
         Stage::Proved(_) => (JobState::Proved, Some(Waiting::Batch { batch: next_batch })),
         Stage::Failed(_) => (JobState::Failed, None),
         Stage::Skipped => (JobState::Skipped, None),
+        Stage::Spanned(_) => (JobState::Spanned, None),
     };
     JobStatus {
         tenant: tenant.into(),
@@ -28,6 +29,7 @@ pub fn status_of(tenant: &str, batch: u64, job: &JobRecord, next_batch: u64) -> 
         witnesses: job.statement.map(|statement| statement.witnesses),
         waiting,
         failure: if let Stage::Failed(failure) = &job.stage { Some(failure.into()) } else { None },
+        span: if let Stage::Spanned(span) = job.stage { Some(span) } else { None },
         tries: job.runs,
         attempts: job.effort.attempts,
         barriers_passed: job.effort.barriers_passed,
@@ -68,7 +70,7 @@ impl Ledger {
         })
     }
 
-    fn status(&self, tenant: &str, batch: u64, job: &JobRecord) -> JobStatus {
+    pub(super) fn status(&self, tenant: &str, batch: u64, job: &JobRecord) -> JobStatus {
         let mut status = status_of(tenant, batch, job, self.next_batch(tenant));
         let Some(run) = job.run() else { return status };
         if self.admitted.contains(&run) {
@@ -80,6 +82,9 @@ impl Ledger {
         }
         if self.short_of_workers {
             status.waiting = Some(Waiting::Workers);
+        }
+        if self.waits_for_span(tenant, batch, job) {
+            status.waiting = Some(Waiting::Span);
         }
         status
     }
@@ -123,11 +128,15 @@ impl Ledger {
                 Stage::Live { .. } => overview.jobs_queued += 1,
                 Stage::Proved(_) => overview.jobs_held += 1,
                 Stage::Failed(_) => overview.jobs_blocking += 1,
-                Stage::Skipped => {}
+                Stage::Skipped | Stage::Spanned(_) => {}
             }
         }
         let live = || self.tenants.values().flat_map(|tenant| tenant.live()).map(|(.., job)| job);
-        let oldest = live().map(|job| self.now.saturating_sub(job.acknowledged_at)).max();
+        // A batch waits for its span as long as its tenant likes.
+        let pressing = self.tenants.iter().flat_map(|(name, tenant)| {
+            tenant.live().filter(|&(_, batch, job)| !self.waits_for_span(name, batch, job))
+        });
+        let oldest = pressing.map(|(.., job)| self.now.saturating_sub(job.acknowledged_at)).max();
         overview.oldest_job_ms = oldest.unwrap_or(0) / MILLISECOND;
         overview.next_deadline = live().map(|job| job.deadline / MILLISECOND).min();
         overview

@@ -110,6 +110,8 @@ pub enum Stage {
     Failed(FailureRecord),
     /// Final.
     Skipped,
+    /// Final. The span with this number proves it.
+    Spanned(u64),
 }
 
 /// Why a job failed.
@@ -230,9 +232,9 @@ impl JobRecord {
         self.witness.as_ref().is_some_and(|witness| witness.manifest.is_some())
     }
 
-    /// Whether it is proved or skipped.
+    /// Whether it is proved, skipped or spanned.
     pub fn is_final(&self) -> bool {
-        matches!(self.stage, Stage::Proved(_) | Stage::Skipped)
+        matches!(self.stage, Stage::Proved(_) | Stage::Skipped | Stage::Spanned(_))
     }
 
     /// Its run, if it is live.

@@ -9,8 +9,8 @@ use shardproof_protocol::{Address, Id};
 use shardproof_writes::REBUILT;
 
 use super::{
-    CalculatorRecord, Cut, DoubtRecord, EntryRecord, FeedHead, JobRecord, Journal, Stored,
-    UploadRecord, Verdicts, decode,
+    CalculatorRecord, Cut, DoubtRecord, EntryRecord, FeedHead, JobRecord, Journal, KeptRecord,
+    SpanningRecord, Stored, UploadRecord, Verdicts, decode,
 };
 use crate::time::Time;
 
@@ -25,6 +25,10 @@ pub struct TenantRecords {
     pub calculators: BTreeMap<Digest, CalculatorRecord>,
     /// By batch, from `floor` on.
     pub jobs: BTreeMap<u64, JobRecord>,
+    /// By batch.
+    pub kept: BTreeMap<u64, KeptRecord>,
+    /// The default, if it has never asked for spans.
+    pub spanning: SpanningRecord,
     /// Its first batch that is not archived.
     pub floor: u64,
     /// For live runs, as last noted.
@@ -121,7 +125,7 @@ impl Records {
             let error = error.context(format!("cannot read the record {key}"));
             records.unreadable += 1;
             records.may_name_blobs |=
-                ["calculator/", "circuit/", "floor/", "job/", "retired/", "run/"]
+                ["calculator/", "circuit/", "floor/", "job/", "kept/", "retired/", "run/"]
                     .iter()
                     .any(|kind| key.starts_with(kind));
             if !records.set_aside(key, has_receipts) {
@@ -157,6 +161,8 @@ impl Records {
             ["run" | "doubt" | "upload" | "proven" | "time-left", _] => {}
             // Its tenant is told to register it again.
             ["calculator", _, _] => {}
+            // Its batches get proofs of their own.
+            ["kept", _, _] | ["spanning", _] => {}
             // It keeps its place in the feed, and fails when it is read.
             ["receipt", number] => {
                 let damaged = Stored::Lost(key.into());
@@ -182,6 +188,10 @@ impl Records {
             ["job", tenant, batch] => {
                 self.tenant(tenant).jobs.insert(batch.parse()?, decode(value)?);
             }
+            ["kept", tenant, batch] => {
+                self.tenant(tenant).kept.insert(batch.parse()?, decode(value)?);
+            }
+            ["spanning", tenant] => self.tenant(tenant).spanning = decode(value)?,
             ["floor", tenant] => self.tenant(tenant).floor = decode(value)?,
             ["time-left", tenant] => self.tenant(tenant).time_left = decode(value)?,
             // Keys come in order, so the latest stays.

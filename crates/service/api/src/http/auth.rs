@@ -8,7 +8,7 @@ use serde::Deserialize;
 use shardproof_circuit::Digest;
 use shardproof_coordinator::connection_limits::Pass;
 use shardproof_coordinator::reloading::Reloading;
-use shardproof_protocol::api::{ErrorCode, Tokens};
+use shardproof_protocol::api::{ErrorCode, Tokens, spans_of};
 use tokio::sync::watch;
 use utoipa::IntoParams;
 
@@ -175,6 +175,8 @@ pub struct Viewed(pub String);
 pub struct Whose {
     /// For operators: the tenant whose jobs to read.
     tenant: Option<String>,
+    /// Read the tenant's spans, by their own numbers, in place of its batches.
+    spans: Option<bool>,
 }
 
 impl FromRequestParts<Api> for Viewed {
@@ -182,11 +184,13 @@ impl FromRequestParts<Api> for Viewed {
 
     async fn from_request_parts(parts: &mut Parts, api: &Api) -> Answer<Self> {
         let caller = Caller::from_request_parts(parts, api).await?;
-        let named = Query::<Whose>::try_from_uri(&parts.uri).ok().and_then(|whose| whose.0.tenant);
-        match (caller, named) {
-            (Caller::Tenant(name), None) => Ok(Self(name)),
-            (Caller::Tenant(name), Some(named)) if named == name => Ok(Self(name)),
-            (Caller::Operator, Some(named)) if Tokens::is_name(&named) => Ok(Self(named)),
+        let Query(Whose { tenant, spans }) = Query::try_from_uri(&parts.uri)
+            .map_err(|error| refuse(ErrorCode::BadRequest, error.body_text()))?;
+        let viewed = |name: String| Self(if spans == Some(true) { spans_of(&name) } else { name });
+        match (caller, tenant) {
+            (Caller::Tenant(name), None) => Ok(viewed(name)),
+            (Caller::Tenant(name), Some(named)) if named == name => Ok(viewed(name)),
+            (Caller::Operator, Some(named)) if Tokens::is_name(&named) => Ok(viewed(named)),
             (Caller::Operator, _) => Err(refuse(ErrorCode::BadRequest, "add ?tenant=NAME")),
             _ => Err(needs("that tenant's or an operator's")),
         }

@@ -126,7 +126,8 @@ impl Follower {
                 true
             } else {
                 // A skip is reported when its turn comes, like a proof.
-                job.state != JobState::Skipped && self.reported.insert(job.batch, now) != Some(now)
+                !matches!(job.state, JobState::Skipped | JobState::Spanned)
+                    && self.reported.insert(job.batch, now) != Some(now)
             };
             if is_news {
                 events.push((self.place(), job));

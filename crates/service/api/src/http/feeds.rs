@@ -286,7 +286,7 @@ fn verdicts(
 }
 
 fn is_visible(caller: &Caller, verdict: &VerdictSummary) -> bool {
-    caller.tenant().is_none_or(|own| own == verdict.tenant)
+    caller.tenant().is_none_or(|own| own == shardproof_protocol::api::owner_of(&verdict.tenant))
 }
 
 /// Every entry from `from` on, a page at a time.

@@ -23,6 +23,7 @@ mod openapi;
 mod parameters;
 mod poll;
 mod routing;
+mod spans;
 mod uploads;
 mod version;
 
@@ -143,7 +144,14 @@ async fn keep_up(Api { intake, holders, forwarder, .. }: Api) {
 fn router(api: Api) -> Router {
     let routes = [circuits::routes, uploads::routes, batches::routes, events::routes]
         .into_iter()
-        .chain([inputs::routes, fleet::routes, feeds::routes, cells::routes, capacity::routes])
+        .chain([
+            inputs::routes,
+            spans::routes,
+            fleet::routes,
+            feeds::routes,
+            cells::routes,
+            capacity::routes,
+        ])
         .fold(openapi::frame(), |all, routes| all.merge(routes()));
     openapi::finish(routes, api.holders.clone())
         .merge(dashboard::routes())

@@ -19,6 +19,7 @@ mod reader;
 mod registrar;
 mod rooms;
 mod setups;
+mod spans;
 mod spool;
 mod submission;
 mod unstated;
@@ -84,6 +85,7 @@ pub struct Intake {
     node: Node,
     calculators: Arc<calculators::Calculators>,
     errands: errands::Errands<inputs::Call, Result<JobStatus, ApiError>>,
+    spans: errands::Errands<spans::Call, Result<(), ApiError>>,
     expiry: Duration,
     spools: Spools,
     window: Arc<Window>,
@@ -106,6 +108,7 @@ impl Intake {
                 config.calculator_memory_mib,
             ),
             errands: Default::default(),
+            spans: Default::default(),
             expiry: Duration::from_secs(config.spool_expiry),
             spools,
             window: Arc::default(),
@@ -121,6 +124,7 @@ impl Intake {
             node,
             calculators: self.calculators.clone(),
             errands: Default::default(),
+            spans: Default::default(),
             expiry: self.expiry,
             spools: self.spools.clone(),
             window: Arc::default(),

@@ -1,9 +1,11 @@
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
-use shardproof_verifier::{ContractForm, MAX_TRANSACTION_GAS, Stacking, solidity_verifier};
+use shardproof_verifier::{
+    ContractForm, MAX_TRANSACTION_GAS, Stacking, VerifyingKey, solidity_verifier,
+};
 
 use crate::costs::deployment;
 use crate::files::read_key;
@@ -23,10 +25,19 @@ pub struct Args {
 
 pub fn run(args: Args, output: Output) -> Result<Outcome> {
     let key = read_key(&args.key)?;
-    let form = ContractForm::of(&key);
-    let parts = form.parts(&key);
-    let (gas, bytes) =
-        (form.gas(&key, Stacking::side_by_side(key.relation.alone())), form.bytes(&key));
+    let (form, gas) = write(&key, &args.out)?;
+    let (parts, bytes, named, out) =
+        (form.parts(&key), form.bytes(&key), ForeignKey::new(&key), args.out.display());
+    output.yes(
+        named.added_to(json!({ "contract": args.out, "gas": gas, "contract_bytes": bytes, "parts_to_deploy_first": parts })),
+        format_args!("wrote {out}, for {named}\nA proof of one witness takes about {gas} gas. {}", deployment(parts)),
+    )
+}
+
+/// Returns the contract's form, and the gas for a proof of one witness.
+pub fn write(key: &VerifyingKey, out: &Path) -> Result<(ContractForm, usize)> {
+    let form = ContractForm::of(key);
+    let gas = form.gas(key, Stacking::side_by_side(key.relation.alone()));
     ensure!(
         gas <= MAX_TRANSACTION_GAS,
         "no transaction could verify a proof for this key: with {} public inputs and {} columns it \
@@ -35,11 +46,7 @@ pub fn run(args: Args, output: Output) -> Result<Outcome> {
         key.public_inputs,
         key.relation.alone().width()
     );
-    let named = ForeignKey::new(&key);
-    let out = args.out.display();
-    fs::write(&args.out, solidity_verifier(&key)).with_context(|| format!("cannot write {out}"))?;
-    output.yes(
-        named.added_to(json!({ "contract": args.out, "gas": gas, "contract_bytes": bytes, "parts_to_deploy_first": parts })),
-        format_args!("wrote {out}, for {named}\nA proof of one witness takes about {gas} gas. {}", deployment(parts)),
-    )
+    fs::write(out, solidity_verifier(key))
+        .with_context(|| format!("cannot write {}", out.display()))?;
+    Ok((form, gas))
 }

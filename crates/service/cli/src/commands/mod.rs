@@ -29,6 +29,7 @@ mod relay;
 mod restore;
 mod revoke;
 mod setup;
+mod span;
 mod status;
 mod steer;
 mod submit;
@@ -77,6 +78,7 @@ pub enum Command {
     Status(status::Args),
     Uploads(uploads::Args),
     Proof(proof::Args),
+    Span(span::Args),
     Relay(Box<relay::Args>),
     #[command(flatten)]
     Steer(steer::Args),
@@ -145,6 +147,7 @@ impl Command {
             Self::Status(args) => status::run(args, output),
             Self::Uploads(args) => uploads::run(args, output),
             Self::Proof(args) => proof::run(args, output),
+            Self::Span(args) => span::run(args, output),
             Self::Relay(args) => relay::run(*args, output),
             Self::Steer(args) => steer::run(args, output),
             Self::Workers(args) => workers::run(args, output),

@@ -5,7 +5,7 @@ use shardproof_protocol::api::JobState;
 
 use crate::files;
 use crate::output::{Outcome, Output};
-use crate::service::{OneBatch, describe, wait};
+use crate::service::{OneBatch, Series, describe, wait};
 
 /// Fetch a batch's proof from a service, in the files that verify reads.
 #[derive(clap::Args)]
@@ -22,12 +22,15 @@ pub struct Args {
     #[arg(long)]
     wait: bool,
     #[command(flatten)]
+    series: Series,
+    #[command(flatten)]
     target: OneBatch,
 }
 
 pub fn run(args: Args, output: Output) -> Result<Outcome> {
     let OneBatch { batch, service } = args.target;
     service.call(async |client| {
+        let (client, noun) = (args.series.of(client), args.series.noun());
         let job =
             if args.wait { wait(&client, batch).await? } else { client.status(batch).await? };
         if job.state != JobState::Published {
@@ -43,7 +46,7 @@ pub fn run(args: Args, output: Output) -> Result<Outcome> {
         }
         output.yes(
             &published,
-            format_args!("batch {batch}: a proof of {} bytes", published.proof.len()),
+            format_args!("{noun} {batch}: a proof of {} bytes", published.proof.len()),
         )
     })
 }

@@ -43,6 +43,9 @@ pub struct Args {
     /// Where to write the verifying key.
     #[arg(long)]
     key: Option<PathBuf>,
+    /// Where to write its Solidity verifier, as `shardproof contract` does.
+    #[arg(long)]
+    contract: Option<PathBuf>,
     // It saves a download, of 805 MB for `rollup` at 2^25 gates (journal/blame-at-scale.md); the
     // time was not measured. Off, since `submit` needs the shards to slice a witness
     // (journal/narrow-links.md). Turn it on if this machine will slice none.
@@ -90,6 +93,10 @@ pub fn run(args: Args, output: Output) -> Result<Outcome> {
         let key = client.verifying_key(info.id).await?;
         if let Some(path) = &args.key {
             files::write(path, &key.to_bytes())?;
+        }
+        if let Some(path) = &args.contract {
+            super::contract::write(&key, path)
+                .context("the circuit is registered, but has no contract")?;
         }
         if !args.no_shards
             && let Err(error) = client.prepare(info.id).await

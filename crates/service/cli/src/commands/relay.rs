@@ -7,7 +7,7 @@ use shardproof_relay::{Accepted, Address, CheapGas, Config, Confirmations, Targe
 
 use crate::account::{Account, wei};
 use crate::output::{Outcome, Output};
-use crate::service::Service;
+use crate::service::{Series, Service};
 
 /// Post a tenant's published proofs to a registry or a rollup contract, in order.
 ///
@@ -58,6 +58,8 @@ pub struct Args {
     #[arg(long, value_name = "COUNT")]
     until: Option<u64>,
     #[command(flatten)]
+    series: Series,
+    #[command(flatten)]
     service: Service,
 }
 
@@ -83,16 +85,18 @@ pub fn run(args: Args, output: Output) -> Result<Outcome> {
         at: args.at.or(args.from).unwrap_or(0),
         until: args.until,
     };
+    let (series, noun) = (args.series, args.series.noun());
     let report = |accepted: Accepted| {
         let Accepted { batch, position, statement } = accepted;
         let line = match config.target {
-            Target::Rollup(_) => format!("batch {batch} accepted as the contract's {position}"),
-            Target::Registry(..) => format!("batch {batch} recorded as statement {statement}"),
+            Target::Rollup(_) => format!("{noun} {batch} accepted as the contract's {position}"),
+            Target::Registry(..) => format!("{noun} {batch} recorded as statement {statement}"),
         };
         // Posting matters more than a closed pipe.
         drop(output.yes(accepted, line));
     };
-    let Err(refusal) = args.service.call(async |client| relay(&client, &config, report).await)?
+    let Err(refusal) =
+        args.service.call(async |client| relay(&series.of(client), &config, report).await)?
     else {
         return Ok(Outcome::Yes);
     };

@@ -1,7 +1,7 @@
 use anyhow::Result;
 
 use crate::output::{Outcome, Output};
-use crate::service::{Service, describe, lines, report};
+use crate::service::{Series, Service, describe, lines, report};
 use crate::symbols::SymbolsOption;
 
 const LISTED: usize = 100;
@@ -21,21 +21,29 @@ pub struct Args {
     #[arg(long, conflicts_with = "batch")]
     from: Option<u64>,
     #[command(flatten)]
+    series: Series,
+    #[command(flatten)]
     symbols: SymbolsOption,
     #[command(flatten)]
     service: Service,
 }
 
 pub fn run(args: Args, output: Output) -> Result<Outcome> {
-    args.service.call(async |client| match args.batch {
-        Some(batch) if args.wait => {
-            report(&args.symbols.name_failure(client.wait(batch).await?), output)
-        }
-        Some(batch) => report(&args.symbols.name_failure(client.status(batch).await?), output),
-        None => {
-            let list = client.jobs(args.from, LISTED).await?;
-            let (jobs, next) = (lines(&list.jobs, "no batches", describe), list.next_batch);
-            output.yes(&list, format_args!("{jobs}\nnext to be published: batch {next}"))
+    args.service.call(async |client| {
+        let client = args.series.of(client);
+        match args.batch {
+            Some(batch) if args.wait => {
+                report(&args.symbols.name_failure(client.wait(batch).await?), output)
+            }
+            Some(batch) => report(&args.symbols.name_failure(client.status(batch).await?), output),
+            None => {
+                let list = client.jobs(args.from, LISTED).await?;
+                let (jobs, next) = (lines(&list.jobs, "no batches", describe), list.next_batch);
+                output.yes(
+                    &list,
+                    format_args!("{jobs}\nnext to be published: {} {next}", args.series.noun()),
+                )
+            }
         }
     })
 }

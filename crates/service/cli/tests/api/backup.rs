@@ -10,7 +10,10 @@ use shardproof_client::Client;
 use shardproof_coordinator::{keys, opening, records::key};
 use shardproof_lab::cluster::{Cluster, ClusterConfig, Role, credentials::RECEIPT_KEY};
 use shardproof_lab::damage::{Lone, Meddling, Place, RawStores};
-use shardproof_protocol::{Identity, KeyFile, api::JobState};
+use shardproof_protocol::{
+    Identity, KeyFile,
+    api::{JobState, SpanMode, SpanRange},
+};
 use shardproof_store::StoreConfig;
 
 use crate::lone::{OnS3, log, run_on};
@@ -30,8 +33,8 @@ async fn succeeds(stores: &StoreConfig, command: &str, flag: &str, folder: &Path
     assert!(output.status.success(), "{output:?}");
 }
 
-/// Restores the backup, and sees the first `batches` published with the proofs that `service` has.
-async fn restores(service: &Service, stores: StoreConfig, batches: u64) {
+/// Restores the backup, and starts a cluster on it.
+async fn restored(service: &Service, stores: StoreConfig) -> (Cluster, Client) {
     let (folder, dir) = (&service.folder, service.folder.path("new"));
     succeeds(&stores, "restore --rehearsal", "--from", &folder.path("backup")).await;
 
@@ -42,6 +45,12 @@ async fn restores(service: &Service, stores: StoreConfig, batches: u64) {
     let cluster = Cluster::start(plan).await.unwrap();
     cluster.fleet.add(vec![Role::Worker]).unwrap();
     let alice = Client::new(cluster.tenant("alice").unwrap()).unwrap();
+    (cluster, alice)
+}
+
+/// Restores the backup, and sees the first `batches` published with the proofs that `service` has.
+async fn restores(service: &Service, stores: StoreConfig, batches: u64) {
+    let (_cluster, alice) = restored(service, stores).await;
     for batch in 0..batches {
         let job = alice.wait(batch).await.unwrap();
         assert_eq!(job.state, JobState::Published, "{job:?}");
@@ -77,6 +86,22 @@ async fn a_backup_under_load_fails_no_call_and_moves_a_deployment_to_etcd_and_s3
     std::fs::create_dir(&dir).unwrap();
     let (etcd, s3) = tokio::try_join!(Lone::etcd(&dir), Lone::seaweedfs(&dir)).unwrap();
     restores(&service, Lone::config(&dir, &etcd.address, &s3.address), batches).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn spans_go_on_after_a_restore_with_the_witnesses_that_were_kept() {
+    let service = Service::spanning(Shape { log_gates: 12, ..ARCHIVING }, SpanMode::Both).await;
+    let prove = async |alice: &Client, span, first, last| {
+        alice.submit_span(span, SpanRange { first, last }).await.unwrap();
+        eventually("a span", async || alice.spanning().await.unwrap().next_batch > last).await;
+    };
+    service.submit_each(0..7).await;
+    service.proved(6, 6).await;
+    prove(&service.alice, 0, 0, 1).await;
+    succeeds(&service.stores(), "backup", "--out", &service.folder.path("backup")).await;
+    let (_cluster, alice) = restored(&service, embedded(&service)).await;
+    prove(&alice, 1, 2, 6).await;
+    assert_eq!(service.spans_of(&alice).await, [&[0, 1][..], &[2, 3, 4, 5, 6]]);
 }
 
 /// The job is live in the snapshot, and ends long before the backup reads its slices.

@@ -150,6 +150,10 @@ async fn every_operation_succeeds_as_documented() {
     service.get("alice", "/v1/uploads").await.ok();
     service.call("alice", &format!("DELETE {upload}"), "").await.ok();
 
+    service.call("alice", "PUT /v1/spans", r#"{"mode": "both", "from": 0}"#).await.ok();
+    service.call("alice", "PUT /v1/spans/0", r#"{"first": 0, "last": 0}"#).await.ok();
+    service.get("alice", "/v1/spans").await.ok();
+
     let mut exercised = service.exercised.lock().unwrap().clone();
     // It never ends, so `jobs` reads it by itself.
     exercised.insert("GET /v1/events".into());

@@ -51,6 +51,7 @@ mod second_etcd;
 mod service;
 mod setups;
 mod several;
+mod spans;
 mod stacked;
 mod stopped;
 mod storage;

@@ -15,7 +15,7 @@ impl Service {
         statements.iter().map(|&statement| self.witness(statement)).collect()
     }
 
-    fn publics(&self, statements: &[u64]) -> Vec<String> {
+    pub fn publics(&self, statements: &[u64]) -> Vec<String> {
         statements.iter().flat_map(|&statement| self.public(statement)).collect()
     }
 

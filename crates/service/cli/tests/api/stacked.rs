@@ -17,7 +17,7 @@ const ROOMY: Shape = Shape { log_gates: 16, log_chunk: 14, ..SMALL };
 
 impl Service {
     /// Alice's circuit has two ranges, and is registered for so many witnesses.
-    async fn stacked(shape: Shape, witnesses: u16) -> (Self, CircuitInfo) {
+    pub async fn stacked(shape: Shape, witnesses: u16) -> (Self, CircuitInfo) {
         let mut service = Self::start(Shape { scheme: Scheme::Powers, ..shape }).await;
         service.generator = Generator::new(Kind::Random, 200, 1).unwrap();
         service.generator.write_circuit(service.folder.path("small")).unwrap();
@@ -26,7 +26,11 @@ impl Service {
         (service, info)
     }
 
-    async fn register_for(&self, witnesses: u16, chunk_size: u64) -> Result<CircuitInfo, Error> {
+    pub async fn register_for(
+        &self,
+        witnesses: u16,
+        chunk_size: u64,
+    ) -> Result<CircuitInfo, Error> {
         let options = RegisterOptions {
             witnesses: Some(witnesses),
             chunk_size: Some(chunk_size),

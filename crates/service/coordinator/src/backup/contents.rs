@@ -109,6 +109,10 @@ impl Copier {
             let bodies = journal.entries.iter().flatten().map(|it| &it.body);
             each(bodies, async |body| Ok(self.stored(body, Need::Wanted).await.map(drop)?)).await?;
         }
+        // Without these, a batch is a span by itself.
+        for kept in records.ledger.tenants.values().flat_map(|tenant| tenant.kept.values()) {
+            uploads.insert(kept.upload, (&kept.manifest, Need::Wanted));
+        }
         for job in records.ledger.tenants.values().flat_map(|tenant| tenant.jobs.values()) {
             let Some(witness) = &job.witness else { continue };
             let need = if job.run().is_some() { Need::Required } else { Need::Wanted };

@@ -37,7 +37,8 @@ fn a_simulated_proof_costs_what_a_true_one_does() {
         let like = simulated::prove("like", &key, &public);
         assert_eq!(like.stacking(), truth.stacking());
         // A toy circuit's proof has many zeros, which are cheap as calldata.
-        let saved = [&truth, &like].map(|it| 12 * it.proof.iter().filter(|it| **it == 0).count() as u64);
+        let saved =
+            [&truth, &like].map(|it| 12 * it.proof.iter().filter(|it| **it == 0).count() as u64);
         let gas = check(&[truth, like], true);
         println!("true and simulated: {gas:?} gas, after zeros saved {saved:?}");
         assert!((gas[0] + saved[0]).abs_diff(gas[1] + saved[1]) < gas[0] / 1000);

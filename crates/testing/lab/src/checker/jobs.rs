@@ -47,7 +47,7 @@ fn progress(seen: Seen) -> Option<(u32, u8)> {
     let stage = match job.state {
         JobState::Queued | JobState::Proving => 1,
         JobState::Failed | JobState::Proved => 2,
-        JobState::Published | JobState::Skipped => 3,
+        JobState::Published | JobState::Skipped | JobState::Spanned => 3,
     };
     Some((job.tries, stage))
 }

@@ -4,6 +4,7 @@ mod backup;
 mod feeds;
 mod losses;
 mod partition;
+mod spans;
 
 use std::collections::BTreeSet;
 use std::path::Path;

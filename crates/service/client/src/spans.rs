@@ -1,0 +1,48 @@
+//! Having runs of batches proved as one.
+
+use reqwest::Method;
+use serde::{Serialize, de::DeserializeOwned};
+use shardproof_protocol::api::{SpanRange, SpanSettings, Spanning};
+
+use crate::{Client, Error, transport::parse};
+
+impl Client {
+    /// A client whose statuses and proofs are those of the tenant's spans, by their numbers.
+    pub fn spans(&self) -> Self {
+        Self { reads_spans: true, ..self.clone() }
+    }
+
+    /// How far the tenant's spans have come.
+    pub async fn spanning(&self) -> Result<Spanning, Error> {
+        self.transport.get("/v1/spans").await
+    }
+
+    /// Says whether batches are held for spans.
+    pub async fn set_spans(&self, settings: SpanSettings) -> Result<Spanning, Error> {
+        self.put_spans("/v1/spans", &settings).await
+    }
+
+    /// Has these batches proved as one span. It is always safe to call again.
+    pub async fn submit_span(&self, span: u64, batches: SpanRange) -> Result<Spanning, Error> {
+        self.put_spans(&format!("/v1/spans/{span}"), &batches).await
+    }
+
+    async fn put_spans(
+        &self,
+        path: &str,
+        body: &(impl Serialize + Sync),
+    ) -> Result<Spanning, Error> {
+        let put = || self.transport.once(Method::PUT, path, |request| request.json(body));
+        parse(&self.transport.repeat(put).await?)
+    }
+
+    /// Gets a path about jobs, for the batches or the spans that this client reads.
+    pub(crate) async fn read<T: DeserializeOwned>(&self, path: &str) -> Result<T, Error> {
+        let series = match (self.reads_spans, path.contains('?')) {
+            (false, _) => "",
+            (true, true) => "&spans=true",
+            (true, false) => "?spans=true",
+        };
+        self.transport.get(&format!("{path}{series}")).await
+    }
+}
