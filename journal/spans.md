@@ -30,6 +30,23 @@ Of these, only the chosen ones were built.
 
 Spans are proved one at a time, so that a failed one can be made again of fewer batches with nothing behind it.
 
+## What it costs
+
+Eight batches of 2^25 gates of `payments`, each 16 witnesses, on one quiet machine with 32 cores, 24 workers and a folder for a bucket. Three runs:
+
+| | seconds | workers' CPU | coordinator's CPU |
+|---|---|---|---|
+| a batch by itself, from `submit` to its proof (mean of seven) | 3.6, 3.6, 3.8 | 44, 41, 42 | 2.8, 2.0, 2.7 |
+| their span, from the start of `span` | 17.0, 16.2, 16.9 | 372, 360, 369 | 10.8, 9.5, 11.4 |
+| of that, until the span is acknowledged, and after its proof | 0.4, 0.3, 0.5 | | |
+| eight more with `--only`: submitting them | 4.5, 4.0, 4.1 | | |
+| their span | 18.0, 15.9, 16.4 | 399, 349, 360 | 10.4, 8.7, 10.2 |
+
+So a span takes the CPU of its batches again, and `--only` saves about half. The service kept 2.2 MB a batch, where we had feared hundreds: slices leave out what a worker can derive. Copying them is a fiftieth of a span's time, so naming them in place would gain nothing.
+The quota counts a kept witness at the most that it could take, as it counts any other.
+
+Registering that circuit for 16 witnesses took 8.2, 10.3 and 7.8 s, with the download of its shards, and stored 339 MB of keys. For 128 it took 10.0 to 10.7 s, and stored 2,465 MB more.
+
 ## Gas
 
 A span of 32 batches of 2^25 gates takes the whole public setup, which no test can hold. But no verifier's work depends on the values that it is given.

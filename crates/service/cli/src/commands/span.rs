@@ -172,7 +172,15 @@ impl Spanner {
                 failure.reason
             );
         }
-        self.client.submit_span(state.next_span, batches).await?;
+        let (span, first) = (state.next_span, batches.first);
+        match self.client.submit_span(span, batches).await {
+            // The circuit takes no new job, as when its setup is replaced.
+            Err(error) if error.code() == Some(ErrorCode::Forbidden) && batches.last > first => {
+                tracing::warn!("batch {first} is a span by itself: {error}");
+                self.client.submit_span(span, SpanRange { first, last: first }).await?
+            }
+            submitted => submitted?,
+        };
         Ok(None)
     }
 

@@ -250,6 +250,19 @@ async fn a_batch_whose_kept_witness_is_lost_is_a_span_by_itself() {
 }
 
 #[tokio::test]
+async fn so_is_each_batch_of_a_setup_that_has_been_replaced() {
+    let service = Service::spanning(SHAPE, SpanMode::Both).await;
+    service.submit_each([0, 1]).await;
+    service.proved(1, 1).await;
+    service.folder.run(0, "setup --gates 2^12 --scheme powers --insecure-seed 2 --out other");
+    fs::rename(service.folder.path("other"), service.folder.path("srs")).unwrap();
+    service.cluster.coordinators[0].process.restart().unwrap();
+    let _span = service.span("span", "--until 2");
+    service.await_spans_until(2).await;
+    assert_eq!(service.spans_of(&service.alice).await, [[0], [1]]);
+}
+
+#[tokio::test]
 async fn kept_witnesses_stay_within_the_quota_and_keep_no_batch_out() {
     let shape = Shape { log_gates: 10, flags: "--storage-quota-mib 1", ..SHAPE };
     let service = Service::spanning(shape, SpanMode::Both).await;
