@@ -218,7 +218,7 @@ export interface components {
          * @description Where a job stands.
          * @enum {string}
          */
-        JobState: "queued" | "proving" | "proved" | "published" | "failed" | "skipped";
+        JobState: "queued" | "proving" | "proved" | "published" | "failed" | "skipped" | "spanned";
         /** @description One batch of one tenant. Moments are in milliseconds since the Unix epoch. */
         JobStatus: {
             /**
@@ -269,6 +269,11 @@ export interface components {
              * @description The size of one chunk's answers at the barriers that were passed.
              */
             reply_bytes_per_chunk: number;
+            /**
+             * Format: int64
+             * @description If it is `spanned`, the number of that span.
+             */
+            span?: number | null;
             /** @description Where it stands. */
             state: components["schemas"]["JobState"];
             /** @description A hash of the circuit and the public inputs. */
@@ -301,6 +306,17 @@ export interface components {
             total_ms: number;
             /** @description How many took at most 0.25, 0.5, 1, 2, 4, 6, 8, 10, 15, 20, 30, 45, 60, 120, 300, 900 and 3600 s. */
             within: number[];
+        };
+        /** @description The span that was asked for last. */
+        LatestSpan: {
+            /** @description What it covers. */
+            batches: components["schemas"]["SpanRange"];
+            job?: components["schemas"]["JobStatus"] | null;
+            /**
+             * Format: int64
+             * @description Its number among the tenant's spans.
+             */
+            span: number;
         };
         /** @description What a tenant says before it sends a witness. */
         NewUpload: {
@@ -478,6 +494,26 @@ export interface components {
              * @description How many witnesses it is about.
              */
             witnesses?: number;
+        };
+        /** @description A batch whose witnesses the service holds for a span. */
+        ReadyBatch: {
+            /**
+             * Format: int64
+             * @description Its number.
+             */
+            batch: number;
+            /** @description The id of its circuit. */
+            circuit: string;
+            /**
+             * Format: int64
+             * @description Since it was acknowledged.
+             */
+            waited_ms: number;
+            /**
+             * Format: int32
+             * @description How many it has.
+             */
+            witnesses: number;
         };
         /** @description A worker that can be given requests. */
         ReadyWorker: {
@@ -676,10 +712,58 @@ export interface components {
             worker: string;
         };
         /**
+         * @description What the service does with a tenant's batches. It is stored by position.
+         * @enum {string}
+         */
+        SpanMode: "off" | "both" | "only";
+        /**
          * @description What became of a request.
          * @enum {string}
          */
         SpanOutcome: "pending" | "answered" | "overtaken" | "lost" | "lie";
+        /** @description The batches of one span. */
+        SpanRange: {
+            /**
+             * Format: int64
+             * @description The number of the first.
+             */
+            first: number;
+            /**
+             * Format: int64
+             * @description That of the last.
+             */
+            last: number;
+        };
+        /** @description What a tenant wants of spans. */
+        SpanSettings: {
+            /**
+             * Format: int64
+             * @description The batch to start at, if the mode was `off`. By default, the first that is not published.
+             */
+            from?: number | null;
+            /** @description It holds until it is changed. */
+            mode: components["schemas"]["SpanMode"];
+        };
+        /** @description How far a tenant's spans have come. */
+        Spanning: {
+            /** @description There is no room to hold another such batch, so a span should not wait for more. */
+            is_full: boolean;
+            latest?: components["schemas"]["LatestSpan"] | null;
+            /** @description As the tenant set it. */
+            mode: components["schemas"]["SpanMode"];
+            /**
+             * Format: int64
+             * @description The first batch after those of the published spans.
+             */
+            next_batch: number;
+            /**
+             * Format: int64
+             * @description The number of the first span that is not published.
+             */
+            next_span: number;
+            /** @description From `next_batch` on, in order, and at most 256. */
+            ready: components["schemas"]["ReadyBatch"][];
+        };
         /** @description Where a submission stands. */
         Submission: {
             /** @description More of the witness is needed. Nothing is promised yet. */
@@ -798,6 +882,9 @@ export interface components {
             batch: number;
             /** @enum {string} */
             for: "twin";
+        } | {
+            /** @enum {string} */
+            for: "span";
         };
         /** @description One worker's part in a run. */
         WorkerReceipt: {
@@ -889,6 +976,7 @@ export type JobList = components['schemas']['JobList'];
 export type JobState = components['schemas']['JobState'];
 export type JobStatus = components['schemas']['JobStatus'];
 export type Latency = components['schemas']['Latency'];
+export type LatestSpan = components['schemas']['LatestSpan'];
 export type NewUpload = components['schemas']['NewUpload'];
 export type NumberedReceipt = components['schemas']['NumberedReceipt'];
 export type OpenUpload = components['schemas']['OpenUpload'];
@@ -896,6 +984,7 @@ export type Overview = components['schemas']['Overview'];
 export type Pack = components['schemas']['Pack'];
 export type ProofPage = components['schemas']['ProofPage'];
 export type PublishedProof = components['schemas']['PublishedProof'];
+export type ReadyBatch = components['schemas']['ReadyBatch'];
 export type ReadyWorker = components['schemas']['ReadyWorker'];
 export type Receipt = components['schemas']['Receipt'];
 export type ReceiptLine = components['schemas']['ReceiptLine'];
@@ -906,7 +995,11 @@ export type SliceName = components['schemas']['SliceName'];
 export type SlicedSubmission = components['schemas']['SlicedSubmission'];
 export type SlicedWitness = components['schemas']['SlicedWitness'];
 export type Span = components['schemas']['Span'];
+export type SpanMode = components['schemas']['SpanMode'];
 export type SpanOutcome = components['schemas']['SpanOutcome'];
+export type SpanRange = components['schemas']['SpanRange'];
+export type SpanSettings = components['schemas']['SpanSettings'];
+export type Spanning = components['schemas']['Spanning'];
 export type Submission = components['schemas']['Submission'];
 export type TenantDemand = components['schemas']['TenantDemand'];
 export type Timeline = components['schemas']['Timeline'];

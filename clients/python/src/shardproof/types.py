@@ -255,7 +255,7 @@ class Grant(TypedDict):
     """
 
 
-JobState: TypeAlias = Literal["queued", "proving", "proved", "published", "failed", "skipped"]
+JobState: TypeAlias = Literal["queued", "proving", "proved", "published", "failed", "skipped", "spanned"]
 """
 Where a job stands.
 """
@@ -436,6 +436,29 @@ class PublishedProof(TypedDict):
     """
 
 
+class ReadyBatch(TypedDict):
+    """
+    A batch whose witnesses the service holds for a span.
+    """
+
+    batch: int
+    """
+    Its number.
+    """
+    circuit: str
+    """
+    The id of its circuit.
+    """
+    waited_ms: int
+    """
+    Since it was acknowledged.
+    """
+    witnesses: int
+    """
+    How many it has.
+    """
+
+
 class ReadyWorker(TypedDict):
     """
     A worker that can be given requests.
@@ -605,10 +628,41 @@ All the slices, or why there are none.
 """
 
 
+SpanMode: TypeAlias = Literal["off", "both", "only"]
+"""
+What the service does with a tenant's batches. It is stored by position.
+"""
+
+
 SpanOutcome: TypeAlias = Literal["pending", "answered", "overtaken", "lost", "lie"]
 """
 What became of a request.
 """
+
+
+class SpanRange(TypedDict, closed=True):
+    """
+    The batches of one span.
+    """
+
+    first: int
+    """
+    The number of the first.
+    """
+    last: int
+    """
+    That of the last.
+    """
+
+
+SpanSettings = TypedDict(
+    "SpanSettings",
+    {
+        "from": NotRequired[int | None],
+        "mode": SpanMode,
+    },
+    closed=True,
+)
 
 
 class TenantDemand(TypedDict):
@@ -753,7 +807,15 @@ Waiting4 = TypedDict(
 )
 
 
-Waiting: TypeAlias = Waiting1 | Waiting2 | Waiting3 | Waiting4
+Waiting5 = TypedDict(
+    "Waiting5",
+    {
+        "for": Literal["span"]
+    },
+)
+
+
+Waiting: TypeAlias = Waiting1 | Waiting2 | Waiting3 | Waiting4 | Waiting5
 """
 Why a job is not moving.
 """
@@ -946,6 +1008,10 @@ class JobStatus(TypedDict):
     """
     The size of one chunk's answers at the barriers that were passed.
     """
+    span: NotRequired[int | None]
+    """
+    If it is `spanned`, the number of that span.
+    """
     state: JobState
     """
     Where it stands.
@@ -966,6 +1032,22 @@ class JobStatus(TypedDict):
     witnesses: NotRequired[int | None]
     """
     How many witnesses the statement has.
+    """
+
+
+class LatestSpan(TypedDict):
+    """
+    The span that was asked for last.
+    """
+
+    batches: SpanRange
+    """
+    What it covers.
+    """
+    job: NotRequired[JobStatus | None]
+    span: int
+    """
+    Its number among the tenant's spans.
     """
 
 
@@ -1137,6 +1219,34 @@ class Span(TypedDict):
     worker: str
     """
     Who was asked.
+    """
+
+
+class Spanning(TypedDict):
+    """
+    How far a tenant's spans have come.
+    """
+
+    is_full: bool
+    """
+    There is no room to hold another such batch, so a span should not wait for more.
+    """
+    latest: NotRequired[LatestSpan | None]
+    mode: SpanMode
+    """
+    As the tenant set it.
+    """
+    next_batch: int
+    """
+    The first batch after those of the published spans.
+    """
+    next_span: int
+    """
+    The number of the first span that is not published.
+    """
+    ready: list[ReadyBatch]
+    """
+    From `next_batch` on, in order, and at most 256.
     """
 
 
