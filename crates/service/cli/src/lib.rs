@@ -17,6 +17,7 @@ mod provenance;
 mod service;
 pub mod signals;
 mod spans;
+mod staking;
 mod symbols;
 mod trimming;
 

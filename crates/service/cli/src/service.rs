@@ -14,7 +14,7 @@ pub struct Service {
     /// The API of every coordinator, separated by commas.
     #[arg(long, env = "SHARDPROOF_URL", value_delimiter = ',', required = true)]
     url: Vec<String>,
-    /// A tenant's, operator's or market's token.
+    /// A tenant's, operator's, market's or judge's token.
     #[arg(long, env = "SHARDPROOF_TOKEN", hide_env_values = true)]
     token: String,
     /// A certificate in PEM to trust, beside the system's.
@@ -29,15 +29,27 @@ pub struct Service {
 }
 
 impl Service {
-    pub fn call<T>(self, call: impl AsyncFnOnce(Client) -> Result<T>) -> Result<T> {
+    pub fn client(self) -> Result<Client> {
         let Self { url: urls, token, ca, patience, cache } = self;
         let cache = cache.or_else(default_cache);
         let patience = Duration::from_secs(patience);
         let config = ClientConfig { ca, cache, patience, ..ClientConfig::new(urls, token) };
+        Ok(Client::new(config)?)
+    }
+
+    pub fn call<T>(self, call: impl AsyncFnOnce(Client) -> Result<T>) -> Result<T> {
         let runtime = tokio::runtime::Runtime::new()?;
-        let answer = runtime.block_on(call(Client::new(config)?));
+        let answer = runtime.block_on(call(self.client()?));
         runtime.shutdown_background();
         answer
+    }
+
+    /// The same options, for a child's environment.
+    pub fn variables(self) -> Vec<(&'static str, String)> {
+        let ca = self.ca.map(|ca| ("SHARDPROOF_CA", ca.display().to_string()));
+        let patience = ("SHARDPROOF_PATIENCE", self.patience.to_string());
+        let always = [("SHARDPROOF_URL", self.url.join(",")), ("SHARDPROOF_TOKEN", self.token)];
+        always.into_iter().chain([patience]).chain(ca).collect()
     }
 }
 

@@ -5,8 +5,9 @@ use std::path::{Path, PathBuf};
 /// The name of the lab's binary.
 pub const LAB: &str = "shardproof-lab";
 /// The subcommands that are run with it, and not with `shardproof`.
-pub const LAB_COMMANDS: [&str; 12] = [
+pub const LAB_COMMANDS: [&str; 13] = [
     "demo",
+    "demo-market",
     "bench",
     "bench-blame",
     "rogue",

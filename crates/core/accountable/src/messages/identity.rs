@@ -27,6 +27,8 @@ pub enum Domain {
     Receipt,
     /// A coordinator's word to one worker about its pay.
     Note,
+    /// A worker's naming of its owner, to a contract that holds stakes.
+    Stake,
 }
 
 impl Domain {
@@ -38,6 +40,7 @@ impl Domain {
             Self::Ticket => "shardproof/1/ticket\0",
             Self::Receipt => "shardproof/1/receipt\0",
             Self::Note => "shardproof/1/note\0",
+            Self::Stake => "shardproof/1/stake\0",
         };
         let hash = Keccak256::new().chain_update(tag).chain_update(signer.0).chain_update(body);
         Message::from_digest(hash.finalize().into())
@@ -123,7 +126,14 @@ mod tests {
     #[test]
     fn a_signature_serves_one_purpose_and_every_byte_of_it_counts() {
         let identity = Identity::from_seed([1; 32]);
-        let domains = [Domain::Reply, Domain::Login, Domain::Ticket, Domain::Receipt, Domain::Note];
+        let domains = [
+            Domain::Reply,
+            Domain::Login,
+            Domain::Ticket,
+            Domain::Receipt,
+            Domain::Note,
+            Domain::Stake,
+        ];
         for (i, made_for) in domains.into_iter().enumerate() {
             let signature = identity.sign(made_for, b"body");
             for (j, used_for) in domains.into_iter().enumerate() {

@@ -21,6 +21,7 @@ pub enum Caller {
     Tenant(String),
     Operator,
     Market,
+    Judge,
 }
 
 /// Tokens are looked up by their hash, so the time that a guess takes says nothing about them.
@@ -42,7 +43,11 @@ impl Holders {
             tracing::warn!("the tenants file holds tokens in the clear, where hashes would do");
         }
         let tenants = tokens.tenants.into_iter().map(|(name, list)| (Caller::Tenant(name), list));
-        let others = [(Caller::Operator, tokens.operators), (Caller::Market, tokens.markets)];
+        let others = [
+            (Caller::Operator, tokens.operators),
+            (Caller::Market, tokens.markets),
+            (Caller::Judge, tokens.judges),
+        ];
         let each = |(caller, list): (Caller, Vec<String>)| list.into_iter().zip(repeat(caller));
         Ok(tenants.chain(others).flat_map(each).collect())
     }
@@ -161,7 +166,7 @@ impl FromRequestParts<Api> for Overseer {
 
     async fn from_request_parts(parts: &mut Parts, api: &Api) -> Answer<Self> {
         match Caller::from_request_parts(parts, api).await? {
-            Caller::Tenant(_) => Err(needs("an operator's or a market's")),
+            Caller::Tenant(_) | Caller::Judge => Err(needs("an operator's or a market's")),
             _ => Ok(Self),
         }
     }
@@ -211,6 +216,7 @@ impl Caller {
             Self::Tenant(name) => name,
             Self::Operator => "the operators",
             Self::Market => "the markets",
+            Self::Judge => "the judges",
         }
     }
 

@@ -20,7 +20,9 @@ mod found;
 mod generate;
 mod identity;
 mod inspect;
+mod judge;
 mod keygen;
+mod market;
 mod proof;
 mod prove;
 mod receipts;
@@ -30,6 +32,7 @@ mod restore;
 mod revoke;
 mod setup;
 mod span;
+mod stake;
 mod status;
 mod steer;
 mod submit;
@@ -71,6 +74,9 @@ pub enum Command {
     Identity(identity::Args),
     Ticket(ticket::Args),
     Revoke(revoke::Args),
+    Market(Box<market::Args>),
+    Judge(Box<judge::Args>),
+    Stake(Box<stake::Args>),
     Register(register::Args),
     #[command(flatten)]
     Circuits(circuits::Args),
@@ -141,6 +147,9 @@ impl Command {
             Self::Identity(args) => identity::run(args, output),
             Self::Ticket(args) => ticket::run(args, output),
             Self::Revoke(args) => revoke::run(args, output),
+            Self::Market(args) => market::run(*args),
+            Self::Judge(args) => judge::run(*args),
+            Self::Stake(args) => stake::run(*args, output),
             Self::Register(args) => register::run(args, output),
             Self::Circuits(args) => circuits::run(args, output),
             Self::Submit(args) => submit::run(args, output),

@@ -6,17 +6,19 @@ use std::time::Duration;
 
 use anyhow::Result;
 use serde_json::json;
+use shardproof_market::{Counter, keep_ticket};
+use shardproof_relay::Url;
 use shardproof_worker::{Config, Core, Departure, Limits, Logic, run_process};
 use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System};
 
 use crate::output::{Outcome, Output};
-use crate::size;
+use crate::{size, staking};
 
 /// Prove chunks for a service. SIGTERM finishes the request in hand and leaves.
 #[derive(clap::Args)]
 #[group(id = "worker")]
 pub struct Args {
-    /// Folder for this worker's key and its cache. Without --ticket, a missing key is made.
+    /// Folder for this worker's key and its cache. Without --ticket or --market-url, a missing key is made.
     #[arg(long, env = "SHARDPROOF_WORKER_DIR", default_value = "shardproof-worker")]
     dir: PathBuf,
     /// The gateway of every coordinator, as https://HOST:PORT, separated by commas.
@@ -28,6 +30,9 @@ pub struct Args {
     /// The market's ticket for this worker. A service with open admission needs none.
     #[arg(long, env = "SHARDPROOF_TICKET")]
     ticket: Option<PathBuf>,
+    /// A market that gives tickets for stakes. The worker then gets and renews its own.
+    #[arg(long, env = "SHARDPROOF_MARKET_URL", conflicts_with = "ticket")]
+    market_url: Option<Url>,
     /// Proving threads [default: one for each core].
     #[arg(long, env = "SHARDPROOF_THREADS")]
     threads: Option<NonZeroU32>,
@@ -47,7 +52,9 @@ pub struct Args {
 impl Args {
     /// Sets up this process's heaps for so many workers, and returns the settings of each.
     pub fn prepare_process(self, workers: u32) -> Config {
-        let Args { dir, coordinators, ca, ticket, threads, cache_size, memory_size, notice } = self;
+        let Args {
+            dir, coordinators, ca, ticket, threads, cache_size, memory_size, notice, ..
+        } = self;
         let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32);
         let threads = threads.map_or(cores, NonZeroU32::get);
         shardproof_kernels::keep_heaps(threads.max(workers.min(cores)));
@@ -66,10 +73,15 @@ pub fn run(args: Args, output: Output) -> Result<Outcome> {
 
 /// The same, with the worker's core inside other logic. The lab makes its rogues so.
 pub fn run_wrapped<L: Logic>(
-    args: Args,
+    mut args: Args,
     output: Output,
     wrap: impl FnOnce(Core) -> L,
 ) -> Result<Outcome> {
+    if let Some(market) = &args.market_url {
+        let (worker, file) = (staking::key_in(&args.dir)?.address(), args.dir.join("ticket.json"));
+        keep_ticket(Counter::new(market)?, worker, file.clone())?;
+        args.ticket = Some(file);
+    }
     match run_process(args.prepare_process(1), wrap)? {
         Departure::Drained => output.yes(json!({ "banned": false }), "the worker has left"),
         Departure::Banned(reason) => {

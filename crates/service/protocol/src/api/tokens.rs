@@ -18,6 +18,9 @@ pub struct Tokens {
     pub operators: Vec<String>,
     /// They read workers, verdicts, evidence and receipts.
     pub markets: Vec<String>,
+    /// They read verdicts and evidence.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub judges: Vec<String>,
     /// Each sees only its own circuits and jobs.
     pub tenants: BTreeMap<String, Vec<String>>,
 }
@@ -35,7 +38,9 @@ impl Tokens {
 
     /// Every holder's list.
     pub fn lists(&mut self) -> impl Iterator<Item = &mut Vec<String>> {
-        [&mut self.operators, &mut self.markets].into_iter().chain(self.tenants.values_mut())
+        [&mut self.operators, &mut self.markets, &mut self.judges]
+            .into_iter()
+            .chain(self.tenants.values_mut())
     }
 
     /// The same holders, with every token hashed. An error never quotes a token.

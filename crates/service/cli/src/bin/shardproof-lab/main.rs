@@ -4,6 +4,7 @@ mod bench;
 mod bench_blame;
 mod campaign;
 mod demo;
+mod demo_market;
 mod folder;
 mod fused_coordinator;
 mod hive;
@@ -23,6 +24,7 @@ use shardproof_local::binaries::LAB;
 #[derive(clap::Subcommand)]
 enum Command {
     Demo(demo::Args),
+    DemoMarket(demo_market::Args),
     Bench(bench::Args),
     BenchBlame(bench_blame::Args),
     Rogue(Box<rogue::Args>),
@@ -43,6 +45,7 @@ fn main() -> ExitCode {
     let about = "Shardproof under strain: the demo, the benchmark, rogue workers and fault tests";
     shardproof::main(LAB, about, |command, output| match command {
         Command::Demo(args) => demo::run(args, output),
+        Command::DemoMarket(args) => demo_market::run(args, output),
         Command::Bench(args) => bench::run(args, output),
         Command::BenchBlame(args) => bench_blame::run(args, output),
         Command::Rogue(args) => rogue::run(*args, output),

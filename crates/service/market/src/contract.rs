@@ -1,0 +1,251 @@
+//! Reading `contracts/Market.sol` through an Ethereum node.
+
+use std::collections::BTreeMap;
+use std::fmt::Display;
+use std::time::Duration;
+
+use alloy_primitives::{B256, U256};
+use alloy_provider::{Provider, RootProvider};
+use alloy_rpc_types_eth::BlockNumberOrTag::{self, Finalized, Latest};
+use alloy_rpc_types_eth::TransactionRequest;
+use alloy_sol_types::SolCall;
+use anyhow::{Context, Result, anyhow, ensure};
+use serde::Serialize;
+use shardproof_protocol::Address;
+use shardproof_relay::{Address as Account, Confirmations, Url, connect};
+
+pub use calls::Worker;
+
+/// About 2.5 million gas, which any node allows a call.
+const PAGE: usize = 400;
+const LONGEST_TICKET: Duration = Duration::from_secs(24 * 3600);
+
+/// The contract's interface.
+#[allow(missing_docs, reason = "contracts/Market.sol describes each")]
+pub mod calls {
+    alloy_sol_types::sol! {
+        #[derive(Copy, Debug, Default)]
+        struct Worker { address owner; uint64 freeAt; uint64 slashAt; uint8 objections; uint8 stake; }
+
+        function terms() view returns (
+            address[] judges, uint256 quorum, uint256 stake, uint64 unbonding, uint64 window, address payer
+        );
+        function payroll() view returns (bytes32 root, uint64 postedAt, uint128 price, uint256 funded);
+        function list(bool onlyAccused, uint256 from, uint256 most) view returns (address[] keys, Worker[] states);
+        function workers(address worker) view returns (Worker);
+        function paid(address worker) view returns (uint256);
+        function stake(address worker, bytes consent) payable;
+        function leave(address worker);
+        function withdraw(address worker);
+        function accuse(address worker, bytes32 request, bytes32 lie, bytes signature, bytes32 truth, bytes votes);
+        function object(address worker, bool objects);
+        function slash(address worker);
+        function post(bytes32 root, uint256 total, uint128 price) payable;
+        function collect(address worker, uint256 earned, bytes32[] path);
+    }
+}
+
+/// What the contract makes of a worker.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Standing {
+    /// Its key was never staked.
+    Unstaked,
+    /// It may have a ticket.
+    Admitted,
+    /// An accusation stands, to which no judge objects.
+    Accused,
+    /// Its owner has asked for the stake back.
+    Leaving,
+    /// Its owner has had the stake back.
+    Withdrawn,
+    /// It has lost its stake.
+    Slashed,
+}
+
+impl Worker {
+    /// As the contract's `admitted` and `isCharged` have it.
+    pub fn standing(&self) -> Standing {
+        match self.stake {
+            0 => Standing::Unstaked,
+            1 if self.slashAt != 0 && self.objections == 0 => Standing::Accused,
+            1 if self.freeAt != 0 => Standing::Leaving,
+            1 => Standing::Admitted,
+            2 => Standing::Withdrawn,
+            _ => Standing::Slashed,
+        }
+    }
+
+    /// Whether the contract holds its stake.
+    pub(crate) fn is_held(&self) -> bool {
+        self.stake == 1
+    }
+
+    /// Whether a first accusation would be taken at that time.
+    pub(crate) fn may_be_accused(&self, time: u64) -> bool {
+        self.is_held() && self.slashAt == 0 && (self.freeAt == 0 || time < self.freeAt)
+    }
+}
+
+/// What was fixed when the contract was deployed.
+#[derive(Clone, Debug)]
+pub struct Terms {
+    /// The id of its chain.
+    pub chain: u64,
+    /// In the order of their bits.
+    pub judges: Vec<Address>,
+    /// How many votes an accusation needs.
+    pub quorum: usize,
+    /// In wei.
+    pub stake: U256,
+    /// From leaving until the stake is free.
+    pub unbonding: Duration,
+    /// From an accusation until the stake may be slashed.
+    pub window: Duration,
+    /// Who posts pay.
+    pub payer: Account,
+}
+
+impl Terms {
+    /// Most of the unbonding is left for a trial and its votes, after the worker's last ticket.
+    pub(crate) fn ticket_life(&self) -> Duration {
+        (self.unbonding / 7).min(LONGEST_TICKET)
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Block {
+    pub(crate) hash: B256,
+    pub(crate) height: u64,
+    pub(crate) time: u64,
+}
+
+pub(crate) type Roster = BTreeMap<Address, Worker>;
+
+/// One deployment of the contract, and a node of its chain.
+pub struct Contract {
+    pub(crate) node: RootProvider,
+    pub(crate) address: Account,
+    url: Url,
+}
+
+impl Contract {
+    /// It connects to nothing yet.
+    pub fn new(url: Url, address: Account) -> Result<Self> {
+        Ok(Self { node: connect(&url)?, address, url })
+    }
+
+    /// `None` if the node has no contract there.
+    pub(crate) async fn terms_if_deployed(&self) -> Result<Option<Terms>> {
+        let chain = self.node.get_chain_id().await.map_err(|error| self.describe(error))?;
+        let terms = self.read_if_deployed(self.latest().await?, calls::termsCall {}).await?;
+        Ok(terms.map(|terms| Terms {
+            chain,
+            judges: terms.judges.iter().map(|judge| Address(judge.into_array())).collect(),
+            quorum: terms.quorum.saturating_to(),
+            stake: terms.stake,
+            unbonding: Duration::from_secs(terms.unbonding),
+            window: Duration::from_secs(terms.window),
+            payer: terms.payer,
+        }))
+    }
+
+    /// Fails if the node is away.
+    pub async fn terms(&self) -> Result<Terms> {
+        self.terms_if_deployed().await?.ok_or_else(|| self.missing())
+    }
+
+    /// Waits out an outage, and a node that has not come as far as the contract.
+    pub(crate) async fn await_terms(&self) -> Terms {
+        loop {
+            match self.terms().await {
+                Ok(terms) => return terms,
+                Err(error) => tracing::warn!("trying again: {error:#}"),
+            }
+            tokio::time::sleep(Duration::from_secs(5)).await;
+        }
+    }
+
+    /// At the latest block.
+    pub async fn worker(&self, worker: Address) -> Result<Worker> {
+        self.read(self.latest().await?, calls::workersCall { worker: worker.0.into() }).await
+    }
+
+    /// All that has been collected for this worker, in wei.
+    pub async fn paid(&self, worker: Address) -> Result<U256> {
+        self.read(self.latest().await?, calls::paidCall { worker: worker.0.into() }).await
+    }
+
+    /// That of the last post, in wei for a microsecond of one core.
+    pub async fn price(&self) -> Result<u128> {
+        Ok(self.read(self.latest().await?, calls::payrollCall {}).await?.price)
+    }
+
+    pub(crate) async fn latest(&self) -> Result<Block> {
+        self.block(Latest).await
+    }
+
+    /// The last block that has its confirmations.
+    pub(crate) async fn confirmed(&self, latest: Block, rule: Confirmations) -> Result<Block> {
+        self.block(match rule {
+            Confirmations::Blocks(blocks) => latest.height.saturating_sub(blocks.get() - 1).into(),
+            Confirmations::Finalized => Finalized,
+        })
+        .await
+    }
+
+    async fn block(&self, name: BlockNumberOrTag) -> Result<Block> {
+        let block = self.node.get_block_by_number(name).await.map_err(|it| self.describe(it))?;
+        let header = block.with_context(|| format!("the node lacks block {name}"))?.header;
+        Ok(Block { hash: header.hash, height: header.number, time: header.timestamp })
+    }
+
+    /// Every worker that had staked by then. It is empty before the contract was deployed.
+    pub(crate) async fn staked(&self, at: Block) -> Result<Roster> {
+        Ok(self.list(at, false).await?.unwrap_or_default())
+    }
+
+    /// Every worker that had been accused by then.
+    pub(crate) async fn accused(&self, at: Block) -> Result<Roster> {
+        self.list(at, true).await?.ok_or_else(|| self.missing())
+    }
+
+    async fn list(&self, at: Block, only_accused: bool) -> Result<Option<Roster>> {
+        let mut all = Roster::new();
+        loop {
+            let (from, most) = (U256::from(all.len()), U256::from(PAGE));
+            let call = calls::listCall { onlyAccused: only_accused, from, most };
+            let Some(page) = self.read_if_deployed(at, call).await? else { return Ok(None) };
+            let (before, keys) = (all.len(), page.keys.iter().map(|key| Address(key.into_array())));
+            all.extend(keys.zip(page.states));
+            ensure!(all.len() == before + page.keys.len(), "the node lists a worker twice");
+            if page.keys.len() < PAGE {
+                return Ok(Some(all));
+            }
+        }
+    }
+
+    pub(crate) async fn read<C: SolCall>(&self, at: Block, call: C) -> Result<C::Return> {
+        self.read_if_deployed(at, call).await?.ok_or_else(|| self.missing())
+    }
+
+    /// By the block's hash, so that all that is read of it fits together.
+    async fn read_if_deployed<C: SolCall>(&self, at: Block, call: C) -> Result<Option<C::Return>> {
+        let what = || format!("cannot read {} of {}", C::SIGNATURE, self.address);
+        let request =
+            TransactionRequest::default().to(self.address).input(call.abi_encode().into());
+        let answer = self.node.call(request).block((at.hash, Some(false)).into()).await;
+        let answer = answer.map_err(|error| self.describe(error)).with_context(what)?;
+        (!answer.is_empty()).then(|| C::abi_decode_returns(&answer).with_context(what)).transpose()
+    }
+
+    fn missing(&self) -> anyhow::Error {
+        anyhow!("no contract is at {}; check --contract and --rpc-url", self.address)
+    }
+
+    /// Without the node's URL, which for a hosted node is a credential.
+    pub(crate) fn describe(&self, error: impl Display) -> anyhow::Error {
+        let text = format!("{error:#}").replace(self.url.as_str(), "--rpc-url");
+        anyhow!("{}", text.split(", data: ").next().unwrap_or_default())
+    }
+}

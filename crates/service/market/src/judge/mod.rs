@@ -1,0 +1,158 @@
+//! `shardproof judge`: it votes for what it has replayed, and objects to every other accusation.
+//!
+//! Objecting protects honest workers from everybody else together, so it needs nothing but the chain.
+//! Whatever comes from the service is read and replayed by [children](Clerk), which may hang or die.
+
+mod clerk;
+mod docket;
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use alloy_primitives::U256;
+use alloy_provider::Provider;
+use anyhow::{Context, Result, ensure};
+use shardproof_circuit::Digest;
+use shardproof_protocol::{Identity, api::VerdictSummary};
+use shardproof_relay::Signer;
+use tokio::time::{Instant, sleep};
+
+pub use clerk::Clerk;
+use docket::Docket;
+
+use crate::duty::{each, repeat};
+use crate::{Contract, Counter, Vote, Wallet, calls};
+
+/// A verdict that gave no vote is heard again after so many periods, and twice as many each time.
+const FIRST_PAUSE: u32 = 2;
+const LONGEST_PAUSE: Duration = Duration::from_secs(3600);
+
+/// What a judge is started with.
+pub struct Config {
+    /// Whose panel it is on.
+    pub contract: Contract,
+    /// Signs its votes, and pays for its objections.
+    pub key: Identity,
+    /// The most that is offered for a unit of gas, in wei.
+    pub max_fee: u128,
+    /// Where its votes go.
+    pub market: Counter,
+    /// For its votes and their bundles.
+    pub dir: PathBuf,
+    /// Runs its children.
+    pub clerk: Clerk,
+    /// How often it looks for news.
+    pub period: Duration,
+}
+
+struct Judge {
+    config: Config,
+    wallet: Wallet,
+    /// Its own among a worker's objections.
+    bit: u8,
+    docket: Docket,
+}
+
+/// Fails only at the start.
+pub async fn run(config: Config) -> Result<Infallible> {
+    let (address, period) = (config.key.address(), config.period);
+    let docket = Docket::open(&config.dir, address)
+        .with_context(|| format!("cannot use {}", config.dir.display()))?;
+    let seat = config.contract.await_terms().await.judges.iter().position(|it| *it == address);
+    let seat = seat.with_context(|| format!("{address} is not one of this contract's judges"))?;
+    let signer = Signer::from_key(&hex::encode(config.key.secret()))?;
+    let wallet = Wallet::dedicated(signer, config.max_fee);
+    let judge = Judge { config, wallet, bit: 1 << seat, docket };
+    tracing::info!(%address, "judge started");
+    let mut adjourned = BTreeMap::new();
+    tokio::select! {
+        never = repeat("objecting", period, async || judge.object().await) => Ok(never),
+        never = repeat("hearing", period, async || judge.hear_all(&mut adjourned).await) => Ok(never),
+        never = repeat("voting", period, async || judge.send_votes().await) => Ok(never),
+    }
+}
+
+impl Judge {
+    /// Others' objections count for nothing here, since a colluder may take its own back.
+    async fn object(&self) -> Result<()> {
+        let contract = &self.config.contract;
+        let accused = contract.accused(contract.latest().await?).await?;
+        let change = |(worker, state): (_, crate::Worker)| {
+            let objects = !self.docket.convicts(worker);
+            let is_needed = state.is_held() && objects != (state.objections & self.bit != 0);
+            is_needed.then_some((!objects, state.slashAt, worker))
+        };
+        let mut changes = Vec::from_iter(accused.into_iter().filter_map(change));
+        changes.sort();
+        each(changes, async |(is_convicted, _, worker)| {
+            let call = calls::objectCall { worker: worker.0.into(), objects: !is_convicted };
+            self.wallet.send(contract, call, U256::ZERO).await?;
+            match is_convicted {
+                true => tracing::info!(%worker, "took back an objection"),
+                false => tracing::warn!(%worker, "objected: no bundle here convicts this worker"),
+            }
+            Ok(())
+        })
+        .await?;
+        let funds = contract.node.get_balance(self.wallet.account()).await;
+        let funds = funds.map_err(|error| contract.describe(error))?;
+        ensure!(!funds.is_zero(), "{} has no ether, so it could not object", self.wallet.account());
+        Ok(())
+    }
+
+    /// The feeds are read from their start, since a restore numbers them again.
+    async fn hear_all(&self, adjourned: &mut BTreeMap<Digest, (Instant, Duration)>) -> Result<()> {
+        let Config { contract, clerk, period, .. } = &self.config;
+        let start = Instant::now();
+        let mut verdicts = clerk.verdicts().await?;
+        // However long the feeds grow, reading them takes a small part of the time.
+        let rest = (start.elapsed() * 5).min(*period * 60).saturating_sub(*period);
+        verdicts.retain(|it| !self.docket.has(it.evidence));
+        if !verdicts.is_empty() {
+            let staked = contract.staked(contract.latest().await?).await?;
+            verdicts.retain(|it| staked.get(&it.worker).is_some_and(crate::Worker::is_held));
+        }
+        let mut earlier = std::mem::take(adjourned);
+        adjourned.extend(verdicts.iter().filter_map(|it| earlier.remove_entry(&it.evidence)));
+        for verdict in verdicts {
+            let last = adjourned.get(&verdict.evidence).copied();
+            if last.is_none_or(|(at, pause)| at.elapsed() >= pause)
+                && let Err(error) = self.hear(&verdict).await
+            {
+                let (worker, evidence) = (verdict.worker, verdict.evidence);
+                tracing::warn!(%worker, %evidence, "no vote: {error:#}");
+                let pause = last.map_or(*period * FIRST_PAUSE, |(_, pause)| pause * 2);
+                adjourned.insert(evidence, (Instant::now(), pause.min(LONGEST_PAUSE)));
+            }
+        }
+        sleep(rest).await;
+        Ok(())
+    }
+
+    async fn hear(&self, verdict: &VerdictSummary) -> Result<()> {
+        let (worker, evidence) = (verdict.worker, verdict.evidence);
+        ensure!(self.docket.has_room_for(worker), "it has been convicted often enough");
+        let bundle = self.docket.scratch()?;
+        self.config.clerk.fetch(evidence, &bundle).await?;
+        let charge = self.config.clerk.replay(&bundle).await?;
+        ensure!(charge.worker == worker, "the bundle is about {}", charge.worker);
+        self.docket.file(evidence, Vote::sign(&self.config.key, charge), &bundle)?;
+        tracing::info!(%worker, %evidence, "voted: the bundle convicts");
+        Ok(())
+    }
+
+    async fn send_votes(&self) -> Result<()> {
+        let (Config { contract, market, .. }, votes) = (&self.config, self.docket.votes());
+        if votes.is_empty() {
+            return Ok(());
+        }
+        let block = contract.latest().await?;
+        let staked = contract.staked(block).await?;
+        let is_wanted = |vote: &Vote| {
+            staked.get(&vote.charge.worker).is_some_and(|it| it.may_be_accused(block.time))
+        };
+        each(votes.into_iter().filter(is_wanted), async |vote| market.vote(&vote).await).await
+    }
+}

@@ -1,0 +1,166 @@
+//! `shardproof market`: tickets for staked workers, accusations from judges' votes, and pay from receipts.
+
+mod admission;
+mod ballots;
+mod books;
+mod http;
+mod payroll;
+
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use alloy_primitives::U256;
+use anyhow::{Context, Result, ensure};
+use shardproof_client::Client;
+use shardproof_protocol::{Address, Id, Identity, Settled};
+use shardproof_relay::Confirmations;
+use tokio::net::TcpListener;
+
+use crate::contract::{Block, Roster};
+use crate::duty::{each, repeat};
+use crate::sheet::Sheet;
+use crate::{Contract, Standing, Terms, Wallet, calls};
+use {admission::Doorman, ballots::Ballots, books::Books};
+
+/// What a market is started with.
+pub struct Config {
+    /// Where the stakes are.
+    pub contract: Contract,
+    /// The contract's payer.
+    pub wallet: Wallet,
+    /// Signs tickets.
+    pub key: Identity,
+    /// The service, with a market's token.
+    pub service: Client,
+    /// The keys that sign its receipts. There is at least one.
+    pub signers: Vec<Address>,
+    /// In wei, for a microsecond of one core.
+    pub price: u128,
+    /// Runs that were paid for in another way.
+    pub paid: BTreeSet<Id>,
+    /// Claims that were paid by hand.
+    pub settled: Vec<Settled>,
+    /// For its books.
+    pub dir: PathBuf,
+    /// When a stake counts.
+    pub confirmations: Confirmations,
+    /// The least time between two posts.
+    pub pay_every: Duration,
+    /// How often it looks for news.
+    pub period: Duration,
+}
+
+/// The contract, as last read.
+struct View {
+    block: Block,
+    workers: Roster,
+    /// Those who are admitted at that block, and at the last confirmed one too.
+    admitted: BTreeSet<Address>,
+    payroll: calls::payrollReturn,
+    /// The one that has the contract's latest root, if the books have it.
+    sheet: Option<Arc<Sheet>>,
+}
+
+struct Market {
+    config: Config,
+    terms: Terms,
+    books: Books,
+    view: Mutex<Option<Arc<View>>>,
+    ballots: Mutex<Ballots>,
+}
+
+/// Serves judges and workers' owners on `listener`. Fails only at the start.
+pub async fn run(config: Config, listener: TcpListener) -> Result<Infallible> {
+    let (terms, period) = (config.contract.await_terms().await, config.period);
+    let (account, payer) = (config.wallet.account(), terms.payer);
+    ensure!(account == payer, "this contract's payer is {payer}, and not {account}");
+    let name = format!("{} on chain {}", config.contract.address, terms.chain);
+    let books = Books::open(&config.dir, &name)
+        .with_context(|| format!("cannot use {}", config.dir.display()))?;
+    books.pass_over(&config.paid)?;
+    let (view, ballots) = Default::default();
+    let market = Arc::new(Market { config, terms, books, view, ballots });
+    while let Err(error) = market.watch().await {
+        tracing::warn!("trying again: {error:#}");
+        tokio::time::sleep(period).await;
+    }
+    market.check_price()?;
+    tracing::info!(tickets = %market.config.key.address(), %payer, "market started");
+    let server = tokio::spawn(axum::serve(listener, http::routes(market.clone())).into_future());
+    let mut doorman = Doorman::new(&market);
+    tokio::select! {
+        never = repeat("reading the contract", period, async || market.watch().await) => Ok(never),
+        never = repeat("revoking", period, async || doorman.revoke().await) => Ok(never),
+        never = repeat("penalizing", period, async || market.penalize().await) => Ok(never),
+        never = repeat("paying", period, async || market.pay().await) => Ok(never),
+        ended = server => Err(anyhow::anyhow!("the counter has stopped: {ended:?}")),
+    }
+}
+
+fn locked<T>(shared: &Mutex<T>) -> MutexGuard<'_, T> {
+    shared.lock().expect("nothing panics under this lock")
+}
+
+impl Market {
+    fn view(&self) -> Arc<View> {
+        locked(&self.view).clone().expect("the contract is read before any duty starts")
+    }
+
+    async fn watch(&self) -> Result<()> {
+        let Config { contract, confirmations, .. } = &self.config;
+        let (block, last) = (contract.latest().await?, locked(&self.view).clone());
+        let payroll = contract.read(block, calls::payrollCall {}).await?;
+        let confirmed = contract.confirmed(block, *confirmations).await?;
+        let workers = contract.staked(block).await?;
+        let is_admitted = |roster: &Roster, worker: &Address| {
+            roster.get(worker).is_some_and(|it| it.standing() == Standing::Admitted)
+        };
+        let mut admitted = BTreeSet::from_iter(workers.keys().copied());
+        admitted.retain(|worker| is_admitted(&workers, worker));
+        let is_new = |worker| last.as_ref().is_none_or(|last| !last.admitted.contains(worker));
+        if admitted.iter().any(is_new) {
+            let earlier = contract.staked(confirmed).await?;
+            admitted.retain(|worker| is_admitted(&earlier, worker));
+        }
+        let sheet = match last.and_then(|last| last.sheet.clone()) {
+            Some(sheet) if sheet.root() == payroll.root => Some(sheet),
+            _ => self.books.sheet(payroll.root)?.map(Arc::new),
+        };
+        *locked(&self.view) = Some(Arc::new(View { block, workers, admitted, payroll, sheet }));
+        Ok(())
+    }
+
+    /// Accuses whomever a quorum has voted against, and slashes whoever's window has passed.
+    async fn penalize(&self) -> Result<()> {
+        let (Config { contract, wallet, .. }, view) = (&self.config, self.view());
+        let now = view.block.time;
+        let accusations = {
+            let mut ballots = locked(&self.ballots);
+            ballots.retain(|it| view.workers.get(&it).is_some_and(|it| it.may_be_accused(now)));
+            ballots.accusations(self.terms.quorum)
+        };
+        // The view may be from before this market's last call.
+        let accused = each(accusations, async |(worker, call)| {
+            if contract.worker(worker).await?.slashAt == 0 {
+                let hash = wallet.send(contract, call, U256::ZERO).await?;
+                tracing::info!(%worker, "accused in {hash}");
+            }
+            Ok(())
+        });
+        let accused = accused.await;
+        let is_due = |it: &crate::Worker| it.standing() == Standing::Accused && it.slashAt <= now;
+        let due = view.workers.iter().filter(|(_, state)| is_due(state));
+        let slashed = each(due, async |(&worker, _)| {
+            if is_due(&contract.worker(worker).await?) {
+                let call = calls::slashCall { worker: worker.0.into() };
+                let hash = wallet.send(contract, call, U256::ZERO).await?;
+                tracing::info!(%worker, "slashed in {hash}");
+            }
+            Ok(())
+        });
+        accused.and(slashed.await)
+    }
+}

@@ -1,0 +1,78 @@
+//! What a worker's owner does. Each step can be repeated after an interruption.
+
+use alloy_primitives::U256;
+use alloy_sol_types::SolValue;
+use anyhow::{Result, bail, ensure};
+use shardproof_accountable::Domain;
+use shardproof_protocol::{Address, Identity};
+
+use crate::{Contract, Counter, Standing, Wallet, Worker, calls, ether};
+
+/// Stakes this key, and makes the wallet its owner. `amount` confirms what the contract asks for.
+pub async fn deposit(
+    contract: &Contract,
+    wallet: &Wallet,
+    key: &Identity,
+    amount: U256,
+) -> Result<()> {
+    let (terms, worker) = (contract.terms().await?, key.address());
+    let stake = ether(terms.stake);
+    ensure!(amount == terms.stake, "this contract's stake is {stake}, and not {}", ether(amount));
+    let known = contract.worker(worker).await?;
+    match known.standing() {
+        Standing::Unstaked => {}
+        Standing::Admitted if known.owner == wallet.account() => return Ok(()),
+        _ => bail!("{worker} was staked before, by {}: use a new --dir", known.owner),
+    }
+    let body = (U256::from(terms.chain), contract.address, wallet.account()).abi_encode();
+    let consent = key.sign(Domain::Stake, &body).0.into();
+    let call = calls::stakeCall { worker: worker.0.into(), consent };
+    wallet.send(contract, call, amount).await.map(drop)
+}
+
+/// Sends the owner the posted pay that it has not had. Returns that, in wei.
+pub async fn collect(
+    contract: &Contract,
+    wallet: &Wallet,
+    market: &Counter,
+    worker: Address,
+) -> Result<U256> {
+    staked(contract, worker).await?;
+    let pay = market.pay(worker).await?;
+    let due = pay.posted.saturating_sub(contract.paid(worker).await?);
+    if !due.is_zero() {
+        let call =
+            calls::collectCall { worker: worker.0.into(), earned: pay.posted, path: pay.path };
+        wallet.send(contract, call, U256::ZERO).await?;
+    }
+    Ok(due)
+}
+
+/// Starts unbonding. Returns when the stake will be free, in Unix seconds.
+pub async fn leave(contract: &Contract, wallet: &Wallet, worker: Address) -> Result<u64> {
+    let known = staked(contract, worker).await?;
+    ensure!(known.standing() != Standing::Slashed, "the stake of {worker} was slashed");
+    if known.freeAt == 0 {
+        wallet.send(contract, calls::leaveCall { worker: worker.0.into() }, U256::ZERO).await?;
+    }
+    Ok(contract.worker(worker).await?.freeAt)
+}
+
+/// Sends a free stake back to its owner.
+pub async fn withdraw(contract: &Contract, wallet: &Wallet, worker: Address) -> Result<()> {
+    match staked(contract, worker).await?.standing() {
+        Standing::Withdrawn => Ok(()),
+        Standing::Slashed => bail!("the stake of {worker} was slashed"),
+        Standing::Admitted => bail!("{worker} has not left: run `shardproof stake leave` first"),
+        _ => {
+            let call = calls::withdrawCall { worker: worker.0.into() };
+            wallet.send(contract, call, U256::ZERO).await.map(drop)
+        }
+    }
+}
+
+async fn staked(contract: &Contract, worker: Address) -> Result<Worker> {
+    let known = contract.worker(worker).await?;
+    ensure!(known.standing() != Standing::Unstaked, "{worker} has no stake in this contract");
+    Ok(known)
+}
