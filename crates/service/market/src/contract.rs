@@ -33,6 +33,8 @@ pub mod calls {
         function payroll() view returns (bytes32 root, uint64 postedAt, uint128 price, uint256 funded);
         function list(bool onlyAccused, uint256 from, uint256 most) view returns (address[] keys, Worker[] states);
         function workers(address worker) view returns (Worker);
+        function admitted(address worker) view returns (bool);
+        function isRoot(bytes32 root) view returns (bool);
         function paid(address worker) view returns (uint256);
         function stake(address worker, bytes consent) payable;
         function leave(address worker);

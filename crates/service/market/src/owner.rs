@@ -6,7 +6,8 @@ use anyhow::{Result, bail, ensure};
 use shardproof_accountable::Domain;
 use shardproof_protocol::{Address, Identity};
 
-use crate::{Contract, Counter, Standing, Wallet, Worker, calls, ether};
+use crate::sheet::root_of;
+use crate::{Contract, Counter, Pay, Standing, Wallet, Worker, calls, ether};
 
 /// Stakes this key, and makes the wallet its owner. `amount` confirms what the contract asks for.
 pub async fn deposit(
@@ -30,6 +31,17 @@ pub async fn deposit(
     wallet.send(contract, call, amount).await.map(drop)
 }
 
+/// What the market says, with nothing as posted that the contract lacks. A reorganization may have
+/// undone a post, or the market may lie.
+pub async fn pay(contract: &Contract, market: &Counter, worker: Address) -> Result<Pay> {
+    let pay = market.pay(worker).await?;
+    let call = calls::isRootCall { root: root_of(worker, pay.posted, &pay.path) };
+    Ok(match contract.read(contract.latest().await?, call).await? {
+        true => pay,
+        false => Pay { earned: pay.earned, ..Pay::default() },
+    })
+}
+
 /// Sends the owner the posted pay that it has not had. Returns that, in wei.
 pub async fn collect(
     contract: &Contract,
@@ -38,7 +50,7 @@ pub async fn collect(
     worker: Address,
 ) -> Result<U256> {
     staked(contract, worker).await?;
-    let pay = market.pay(worker).await?;
+    let pay = pay(contract, market, worker).await?;
     let due = pay.posted.saturating_sub(contract.paid(worker).await?);
     if !due.is_zero() {
         let call =

@@ -15,19 +15,26 @@ pub(crate) struct Sheet {
     levels: Vec<Vec<B256>>,
 }
 
+fn leaf(worker: Address, wei: U256) -> B256 {
+    keccak256([&worker.0[..], &wei.to_be_bytes::<32>()].concat())
+}
+
+fn join(a: B256, b: B256) -> B256 {
+    keccak256([a.min(b).0, a.max(b).0].concat())
+}
+
+/// The root that a line leads to.
+pub(crate) fn root_of(worker: Address, wei: U256, path: &[B256]) -> B256 {
+    path.iter().copied().fold(leaf(worker, wei), join)
+}
+
 impl Sheet {
     pub(crate) fn new(earned: Earned) -> Self {
-        let leaf = |(worker, wei): (&Address, &U256)| {
-            keccak256([&worker.0[..], &wei.to_be_bytes::<32>()].concat())
-        };
-        let parent = |pair: &[B256]| match *pair {
-            [a, b] => keccak256([a.min(b).0, a.max(b).0].concat()),
-            _ => pair[0],
-        };
+        let leaves = earned.iter().map(|(&worker, &wei)| leaf(worker, wei)).collect();
+        let parent = |pair: &[B256]| pair[1..].iter().copied().fold(pair[0], join);
         let above =
             |level: &Vec<B256>| (level.len() > 1).then(|| level.chunks(2).map(parent).collect());
-        let levels =
-            std::iter::successors(Some(earned.iter().map(leaf).collect()), above).collect();
+        let levels = std::iter::successors(Some(leaves), above).collect();
         Self { earned, levels }
     }
 
@@ -59,9 +66,7 @@ mod tests {
             let sheet = Sheet::new((0..count).map(|i| (Address([i; 20]), U256::from(i))).collect());
             for i in 0..count {
                 let (earned, path) = sheet.line(Address([i; 20])).unwrap();
-                let leaf = keccak256([&[i; 20][..], &earned.to_be_bytes::<32>()].concat());
-                let up = |a: B256, b: B256| keccak256([a.min(b).0, a.max(b).0].concat());
-                assert_eq!(path.into_iter().fold(leaf, up), sheet.root());
+                assert_eq!(root_of(Address([i; 20]), earned, &path), sheet.root());
             }
             assert!(sheet.line(Address([count; 20])).is_none());
         }

@@ -98,6 +98,8 @@ impl Wallet {
                 }
                 sleep(POLL.max(offered.elapsed() / 8)).await;
             }
+            let count = node.get_transaction_count(account).block_id(self.behind).await?;
+            ensure!(count >= nonce, "an earlier transaction of {account} was undone");
         }
         // A node may count a transaction a moment before it has the receipt.
         for _ in 0..20 {

@@ -151,7 +151,7 @@ async fn status(
     let terms = contract.terms().await?;
     let (state, paid) = (contract.worker(worker).await?, contract.paid(worker).await?);
     let pay = match market {
-        Some(url) => Some(Counter::new(&url)?.pay(worker).await?),
+        Some(url) => Some(owner::pay(contract, &Counter::new(&url)?, worker).await?),
         None => None,
     };
     let (standing, objections) = (state.standing(), state.objections.count_ones());

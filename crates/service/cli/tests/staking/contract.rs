@@ -1,0 +1,257 @@
+//! Each guard of the contract, with no service.
+
+use alloy_primitives::{B256, Bytes, keccak256};
+use alloy_sol_types::{SolCall, SolValue};
+use anyhow::Result;
+use shardproof_accountable::Domain;
+use shardproof_circuit::Digest;
+use shardproof_lab::scratch::Scratch;
+use shardproof_lab::staking::{Chain, STAKE, WINDOW_SECONDS, wallet};
+use shardproof_market::calls::*;
+use shardproof_market::{Contract, Standing, U256, owner, parse_units};
+use shardproof_protocol::{Address, Identity, KeyFile, Reply};
+
+use crate::{assert_refused, repository};
+
+const DAY: u64 = 24 * 3600;
+const REQUEST: Digest = Digest([1; 32]);
+
+struct Court {
+    chain: Chain,
+    contract: Contract,
+    address: Address,
+    judges: Vec<Identity>,
+    payer: Identity,
+    owner: Identity,
+    stranger: Identity,
+    _dir: Scratch,
+}
+
+fn stake() -> U256 {
+    parse_units(STAKE, 18).unwrap()
+}
+
+fn signed(key: &Identity, answer: &'static str) -> [u8; 65] {
+    Reply::sign(key, REQUEST, answer.into()).signature().0
+}
+
+/// The worker has signed "lie", and each of `judges` has signed `truth`.
+fn accusation<'a>(
+    worker: &Identity,
+    judges: impl IntoIterator<Item = &'a Identity>,
+    truth: &'static str,
+) -> accuseCall {
+    let vote = |judge: &Identity| [&judge.address().0[..], &signed(judge, truth)].concat();
+    accuseCall {
+        worker: worker.address().0.into(),
+        request: REQUEST.0.into(),
+        lie: Digest::of(b"lie").0.into(),
+        signature: signed(worker, "lie").into(),
+        truth: Digest::of(truth.as_bytes()).0.into(),
+        votes: judges.into_iter().flat_map(vote).collect(),
+    }
+}
+
+impl Court {
+    async fn open() -> Self {
+        let dir = Scratch::new();
+        let (chain, mut judges) = (Chain::start(&repository(), dir.path()).await.unwrap(), vec![]);
+        for _ in 0..8 {
+            judges.push(chain.account().await.unwrap());
+        }
+        let [payer, owner, stranger] = [(); 3].map(|()| judges.pop().unwrap());
+        let (address, contract) = chain.deploy(&payer, &judges, &[]).await.unwrap();
+        Self { chain, contract, address, judges, payer, owner, stranger, _dir: dir }
+    }
+
+    async fn staked(&self) -> Identity {
+        let worker = Identity::generate();
+        owner::deposit(&self.contract, &wallet(&self.owner), &worker, stake()).await.unwrap();
+        worker
+    }
+
+    async fn pay<C: SolCall>(&self, by: &Identity, call: C, wei: U256) -> Result<()> {
+        let hash = wallet(by).send(&self.contract, call, wei).await?;
+        let receipt =
+            self.chain.call("eth_getTransactionReceipt", serde_json::json!([hash])).await?;
+        let gas: U256 = serde_json::from_value(receipt["gasUsed"].clone())?;
+        println!("{gas} gas for {}", C::SIGNATURE);
+        Ok(())
+    }
+
+    async fn send(&self, by: &Identity, call: impl SolCall) -> Result<()> {
+        self.pay(by, call, U256::ZERO).await
+    }
+
+    async fn anybody(&self, call: impl SolCall) -> Result<()> {
+        self.send(&self.stranger, call).await
+    }
+
+    async fn object(&self, seat: usize, worker: &Identity, objects: bool) -> Result<()> {
+        self.send(&self.judges[seat], objectCall { worker: worker.address().0.into(), objects })
+            .await
+    }
+
+    async fn pass(&self, seconds: u64) {
+        self.chain.pass(seconds).await.unwrap();
+    }
+
+    /// The contract's own `admitted` must agree.
+    async fn standing(&self, worker: &Identity) -> Standing {
+        let standing = self.contract.worker(worker.address()).await.unwrap().standing();
+        let data = Bytes::from(admittedCall { worker: worker.address().0.into() }.abi_encode());
+        let call = serde_json::json!([{ "to": self.address, "data": data }, "latest"]);
+        let admitted = self.chain.call("eth_call", call).await.unwrap();
+        assert_eq!(admitted.as_str().unwrap().ends_with('1'), standing == Standing::Admitted);
+        standing
+    }
+
+    async fn holds(&self) -> U256 {
+        self.chain.balance(self.address).await.unwrap()
+    }
+}
+
+#[tokio::test]
+async fn a_stake_needs_the_keys_consent_to_this_owner_contract_and_chain() {
+    let (court, key) = (Court::open().await, Identity::generate());
+    let consent = |chain: u64, contract: Address, owner: &Identity| {
+        let words = [contract, owner.address()].map(|it| alloy_primitives::Address::from(it.0));
+        let body = (U256::from(chain), words[0], words[1]).abi_encode();
+        stakeCall {
+            worker: key.address().0.into(),
+            consent: key.sign(Domain::Stake, &body).0.into(),
+        }
+    };
+    let (owner, good) = (&court.owner, consent(31337, court.address, &court.owner));
+    let junk = stakeCall { worker: [0; 20].into(), consent: [0; 65].into() };
+    for bad in [consent(1, court.address, owner), consent(31337, key.address(), owner), junk] {
+        assert_refused(court.pay(owner, bad, stake()).await, "a signature is false");
+    }
+    assert_refused(court.pay(&court.stranger, good.clone(), stake()).await, "a signature is false");
+    assert_refused(court.pay(owner, good.clone(), U256::ONE).await, "not the size of a stake");
+    court.pay(owner, good.clone(), stake()).await.unwrap();
+    assert_refused(court.pay(owner, good, stake()).await, "staked before");
+
+    let (payer, judges) = (&court.payer, &court.judges[..]);
+    let twice = [judges, &judges[..1]].concat();
+    let deploy = async |judges, flags| court.chain.deploy(payer, judges, flags).await.map(drop);
+    assert_refused(deploy(judges, &["--quorum", "2"]).await, "must be a majority");
+    assert_refused(deploy(judges, &["--window", "0"]).await, "from a second to a year");
+    assert_refused(deploy(&twice, &[]).await, "listed twice");
+}
+
+#[tokio::test]
+async fn a_liar_is_slashed_by_a_true_quorum_alone_and_cannot_outrun_it() {
+    let court = Court::open().await;
+    let (liar, judges) = (court.staked().await, &court.judges);
+    let (worker, guilty) = (liar.address().0.into(), accusation(&liar, &judges[..3], "truth"));
+    let silent = court.staked().await.address().0.into();
+    let with_votes = |votes: [&Identity; 3]| accusation(&liar, votes, "truth");
+    for (bad, reason) in [
+        (accusation(&liar, judges, "lie"), "agree with the worker"),
+        (accusation(&liar, &judges[..2], "truth"), "too few votes"),
+        (with_votes([&judges[0], &judges[1], &judges[0]]), "repeated, or is no judge's"),
+        (with_votes([&judges[0], &judges[1], &court.payer]), "repeated, or is no judge's"),
+        (accusation(&court.stranger, judges, "truth"), "nothing is at stake"),
+        (accuseCall { worker: silent, ..guilty.clone() }, "a signature is false"),
+        (accuseCall { request: B256::ZERO, ..guilty.clone() }, "a signature is false"),
+        (accuseCall { truth: B256::ZERO, ..guilty.clone() }, "a signature is false"),
+    ] {
+        assert_refused(court.anybody(bad).await, reason);
+    }
+    assert_refused(court.anybody(slashCall { worker }).await, "no accusation stands");
+    assert_refused(court.object(0, &liar, true).await, "no accusation is open");
+    assert_refused(court.anybody(leaveCall { worker }).await, "only the owner");
+    assert_refused(court.anybody(withdrawCall { worker }).await, "not free yet");
+    court.send(&court.owner, leaveCall { worker }).await.unwrap();
+    assert_eq!(court.standing(&liar).await, Standing::Leaving);
+    assert_refused(court.send(&court.owner, leaveCall { worker }).await, "left already");
+
+    court.pass(6 * DAY).await;
+    assert_refused(court.anybody(withdrawCall { worker }).await, "not free yet");
+    court.anybody(guilty.clone()).await.unwrap();
+    court.pass(DAY + DAY / 2).await;
+    assert_refused(court.anybody(withdrawCall { worker }).await, "an accusation holds");
+    assert_refused(court.anybody(slashCall { worker }).await, "may still object");
+    assert_refused(court.anybody(objectCall { worker, objects: true }).await, "only a judge");
+    court.pass(DAY / 2).await;
+    court.anybody(slashCall { worker }).await.unwrap();
+    assert_eq!(court.standing(&liar).await, Standing::Slashed);
+    assert_refused(court.anybody(slashCall { worker }).await, "no accusation stands");
+    assert_refused(court.object(4, &liar, true).await, "no accusation is open");
+    assert_refused(court.anybody(withdrawCall { worker }).await, "no stake is held");
+
+    // Half of the stake is there for pay, and no more.
+    let post = |total| postCall { root: B256::ZERO, total, price: 1 };
+    let half = stake() / U256::from(2);
+    assert_refused(court.send(&court.payer, post(half + U256::ONE)).await, "not funded");
+    court.send(&court.payer, post(half)).await.unwrap();
+}
+
+#[tokio::test]
+async fn one_objection_outlasts_all_that_four_judges_can_do() {
+    let court = Court::open().await;
+    let honest = court.staked().await;
+    let (worker, framing) =
+        (honest.address().0.into(), accusation(&honest, &court.judges[..4], "x"));
+    court.anybody(framing.clone()).await.unwrap();
+    assert_eq!(court.standing(&honest).await, Standing::Accused);
+
+    // A decoy that is taken back leaves the others a whole window.
+    court.object(0, &honest, true).await.unwrap();
+    court.pass(2 * WINDOW_SECONDS).await;
+    court.object(0, &honest, false).await.unwrap();
+    court.pass(WINDOW_SECONDS - 3600).await;
+    assert_refused(court.anybody(slashCall { worker }).await, "may still object");
+
+    court.object(4, &honest, true).await.unwrap();
+    assert_refused(court.anybody(framing).await, "accused already");
+    assert_refused(court.object(0, &honest, false).await, "changes nothing");
+    court.pass(2 * WINDOW_SECONDS).await;
+    assert_refused(court.anybody(slashCall { worker }).await, "no accusation stands");
+    assert_eq!(court.standing(&honest).await, Standing::Admitted);
+
+    let late = court.staked().await;
+    for key in [&honest, &late] {
+        court.send(&court.owner, leaveCall { worker: key.address().0.into() }).await.unwrap();
+    }
+    court.pass(7 * DAY).await;
+    assert_refused(
+        court.anybody(accusation(&late, &court.judges, "x")).await,
+        "nothing is at stake",
+    );
+    court.anybody(withdrawCall { worker }).await.unwrap();
+    assert_refused(court.anybody(withdrawCall { worker }).await, "no stake is held");
+    assert_eq!(court.holds().await, stake());
+}
+
+#[tokio::test]
+async fn no_root_pays_twice_or_reaches_a_stake() {
+    let court = Court::open().await;
+    let (worker, sibling) = (court.staked().await.address(), B256::repeat_byte(9));
+    let post = async |by, worker: Address, earned: U256, funds: u64| {
+        let leaf = keccak256([&worker.0[..], &earned.to_be_bytes::<32>()].concat());
+        let root = keccak256([leaf.min(sibling), leaf.max(sibling)].concat());
+        court.pay(by, postCall { root, total: U256::ZERO, price: 1 }, U256::from(funds)).await?;
+        anyhow::Ok(collectCall { worker: worker.0.into(), earned, path: vec![sibling] })
+    };
+    let payer = &court.payer;
+    assert_refused(post(&court.stranger, worker, U256::ONE, 1).await.map(drop), "only the payer");
+    let first = post(payer, worker, U256::from(100), 150).await.unwrap();
+    let second = post(payer, worker, U256::from(250), 150).await.unwrap();
+    let more = collectCall { earned: U256::from(101), ..first.clone() };
+    assert_refused(court.anybody(more).await, "no such pay");
+    let before = court.chain.balance(court.owner.address()).await.unwrap();
+    for call in [&first, &second] {
+        court.anybody(call.clone()).await.unwrap();
+    }
+    for call in [first, second] {
+        assert_refused(court.anybody(call).await, "has been collected");
+    }
+    assert_eq!(court.chain.balance(court.owner.address()).await.unwrap() - before, U256::from(250));
+    let unowned = post(payer, court.stranger.address(), U256::ONE, 0).await.unwrap();
+    assert_refused(court.anybody(unowned).await, "has no owner");
+    let drain = post(payer, worker, U256::from(301), 0).await.unwrap();
+    assert_refused(court.anybody(drain).await, "not funded");
+    assert_eq!(court.holds().await, stake() + U256::from(50));
+}
