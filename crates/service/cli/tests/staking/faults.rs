@@ -59,16 +59,19 @@ async fn pay_is_exact_through_a_reorganization_lost_books_and_a_restore() {
     // The restore loses a receipt that was paid, and gives its number to another run.
     let coordinator = &stage.cluster.coordinators[0];
     let maintain = async |words: &str| {
-        coordinator.process.kill();
         let words = format!("{words} backup --dir {}", coordinator.disk.display());
         stage.run(&words, &stage.payer).await.unwrap();
         coordinator.process.restart().unwrap();
     };
+    coordinator.process.kill();
     maintain("backup --out").await;
     stage.prove(0).await.unwrap();
     let third = tally().await;
     settle(&stage, &member, third).await;
+    coordinator.process.kill();
+    fs::remove_dir_all(&coordinator.disk).unwrap();
     maintain("restore --replace --accept-loss --from").await;
+    assert_eq!(tally().await, second);
     let tenant = &stage.tenants[0];
     let batch = tenant.batches.numbered(1, 1, dir.path()).unwrap();
     tenant.prove(&batch, Default::default(), std::time::Instant::now()).await.unwrap();
@@ -100,7 +103,9 @@ async fn a_judge_objects_without_a_bundle_whatever_is_down_or_undone() {
     for (_, colluder) in &stage.judges[..4] {
         market.vote(&Vote::sign(colluder, charge)).await.unwrap();
     }
-    let is_refused = async || Ok(market.ticket(victim.address).await.is_err());
+    let is_refused = async || {
+        Ok(market.ticket(victim.address).await.is_err_and(|it| it.to_string().contains("accused")))
+    };
     until("it gets no ticket", is_refused).await.unwrap();
     assert_eq!(stage.standing(&victim).await.unwrap(), Standing::Accused);
     stage.market.kill();

@@ -143,6 +143,9 @@ impl Stage {
         };
         let (markets, judges_token) = (token("market").await?, token("judge").await?);
         shell.variables.push(("SHARDPROOF_TOKEN", markets));
+        let as_judge = [("SHARDPROOF_TOKEN", judges_token.clone())];
+        until("the tokens count", async || shell.run("verdicts", &as_judge).await.and(Ok(true)))
+            .await?;
         let signer = Identity::load(file(RECEIPT_KEY))?.address().to_string();
         let (variable, secret) = paying(&payer);
         let market = (shell.launch(binary, "market", "market").env(variable, secret))
