@@ -258,6 +258,12 @@ export interface components {
              * @description When it fails, unless it is proved first.
              */
             deadline: number;
+            /**
+             * Format: int64
+             * @description When its proof is expected, if nothing fails. Absent unless it is live and there are workers,
+             *     and in its first moments.
+             */
+            expected_at?: number | null;
             failure?: components["schemas"]["Failure"] | null;
             /**
              * Format: int64

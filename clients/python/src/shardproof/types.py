@@ -999,6 +999,11 @@ class JobStatus(TypedDict):
     """
     When it fails, unless it is proved first.
     """
+    expected_at: NotRequired[int | None]
+    """
+    When its proof is expected, if nothing fails. Absent unless it is live and there are workers,
+    and in its first moments.
+    """
     failure: NotRequired[Failure | None]
     finished_at: NotRequired[int | None]
     """

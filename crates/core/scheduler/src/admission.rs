@@ -14,10 +14,11 @@ use shardproof_accountable::Id;
 use crate::{
     Command, Scheduler, Time,
     census::Capacity,
+    queue::LINE,
     runs::Run,
     tuning::{
-        CHUNKS_A_TENANT, CHUNKS_A_WORKER, EARLY_RUNS, HIGH_WATER, IDLE_SHARE, LOW_WATER, MISS,
-        MOST_CHUNKS, ROWS_A_THREAD, RUNS_A_TENANT,
+        CHUNKS_A_TENANT, CHUNKS_A_WORKER, EARLY_RUNS, HIGH_WATER, IDLE_SHARE, LONGEST_REQUEST,
+        LOW_WATER, MISS, MOST_CHUNKS, ROWS_A_THREAD, RUNS_A_TENANT,
     },
 };
 
@@ -31,7 +32,6 @@ pub struct Admission {
     pub waiting_jobs: usize,
     /// How far above [`LOW_WATER`] the work in hand may be, and when that was last adjusted.
     tide: (Time, Time),
-    last_admission: Time,
     has_changed: bool,
 }
 
@@ -79,9 +79,22 @@ impl Admission {
         self.heads.iter().any(|heads| !heads.is_empty())
     }
 
+    /// Where the first job in the line starts that waits only for the fleet.
+    pub fn first_in_line(&self) -> Option<u64> {
+        let heads = self.heads[..2].iter().flat_map(|it| it.range((LINE, Id([0; 16]))..).next());
+        heads.map(|(turn, _)| *turn).min()
+    }
+
     /// Whether several jobs are under way.
     pub fn is_shared(&self) -> bool {
         self.total.jobs > 1
+    }
+}
+
+impl Backlog {
+    /// The lowest that waits.
+    pub fn next_job(&self) -> Option<Id> {
+        self.waiting[0].first().map(|(_, id)| *id)
     }
 }
 
@@ -92,7 +105,8 @@ impl Run {
             true => (self.slots.len(), self.barrier),
             false => (self.homes.len(), self.barrier + 1),
         };
-        let work = self.costs.get(barrier).map_or(0, |cost| requests as Time * cost.usual);
+        let cost = self.costs.get(barrier).filter(|_| !self.is_stalled);
+        let work = cost.map_or(0, |cost| requests as Time * cost.usual.min(LONGEST_REQUEST));
         match self.is_acknowledged {
             true => Load { work, jobs: 1, rows: self.workload.rows(), chunks: self.homes.len() },
             false => Load { work, ..Load::default() },
@@ -106,7 +120,9 @@ impl Scheduler {
     pub(crate) fn enter(&mut self, id: Id) {
         let (run, books) = (&self.runs[&id], &mut self.admission);
         let (own, batch) = (&mut self.queue.tenants[run.tenant].backlog, run.workload.job.batch);
-        self.queue.starts.extend(run.is_acknowledged.then_some((run.turn.start, id)));
+        self.queue.starts.extend(
+            (run.is_acknowledged && !run.turn.is_reserved()).then_some((run.turn.start, id)),
+        );
         if run.is_admitted {
             own.admitted.insert((batch, id));
             books.admitted.insert((run.turn.end, id), run.load());
@@ -175,13 +191,12 @@ impl Scheduler {
             && let Some(id) = self.next_to_admit()
         {
             self.strike(id);
-            self.runs[&id].is_admitted = true;
+            (self.runs[&id].is_admitted, self.runs[&id].moved_at) = (true, self.now);
             self.enter(id);
             self.find_heads(self.runs[&id].tenant);
             self.count_votes(id);
             self.reweigh(id);
             self.commands.push_back(Command::Admitted(id));
-            self.admission.last_admission = self.now;
             admitted.push(id);
         }
         self.admission.has_changed = false;
@@ -196,6 +211,19 @@ impl Scheduler {
         let idle = if self.admission.waiting_jobs > 0 { self.fleet.census.idle_share } else { 0.0 };
         let tide = tide as f64 + (idle - IDLE_SHARE) * (self.now - since) as f64;
         self.admission.tide = ((tide as Time).min(HIGH_WATER - LOW_WATER), self.now);
+    }
+
+    /// Work that nobody is doing must not keep other jobs from an idle fleet.
+    pub(crate) fn overlook_stalled_runs(&mut self) {
+        if self.fleet.census.idle_share > 0.5 && self.admission.has_heads() {
+            let admitted = self.admission.admitted.iter().filter(|(_, load)| load.work > 0);
+            let admitted = admitted.map(|((_, id), _)| *id);
+            let stalled = admitted.filter(|id| self.now > self.runs[id].moved_at + HIGH_WATER);
+            for id in Vec::from_iter(stalled) {
+                self.runs[&id].is_stalled = true;
+                self.reweigh(id);
+            }
+        }
     }
 
     fn next_to_admit(&self) -> Option<Id> {
@@ -216,14 +244,12 @@ impl Scheduler {
         let is_within = |water: Time| ahead.work as f64 <= water as f64 * speed;
         if kind % 2 == 1 {
             // Behind more than this, it would only wait at the workers until the backstop copied it.
-            // But work that nobody is doing must not keep another tenant out.
-            let is_stuck = census.idle_share > 0.5 && self.now > books.last_admission + HIGH_WATER;
-            return is_within(HIGH_WATER) || is_stuck || speed == 0.0;
+            return is_within(HIGH_WATER) || speed == 0.0;
         }
         let is_behind = self.slack.at(self.now) > MISS;
         let most_chunks = MOST_CHUNKS.min(CHUNKS_A_WORKER * census.pool_size(0));
-        let is_full =
-            books.total.jobs >= RUNS_A_TENANT && (is_behind || books.total.chunks >= most_chunks);
+        let all = if turn < LINE { ahead } else { books.total };
+        let is_full = all.jobs >= RUNS_A_TENANT && (is_behind || all.chunks >= most_chunks);
         let has_memory = ahead.rows < threads * ROWS_A_THREAD || ahead.jobs < 2;
         !is_full && has_memory && is_within(LOW_WATER + books.tide.0)
     }

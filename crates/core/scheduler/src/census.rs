@@ -25,11 +25,16 @@ pub struct Census {
     pub seniority: u64,
     /// The share of the workers who have nothing to compute.
     pub idle_share: f64,
+    /// The least that any proven worker needs of [allowances](crate::allowance).
+    pub stretch: u64,
     /// Those of the median worker.
     pub usual_threads: u64,
     /// Whether workers have joined since.
     pub has_missed_some: bool,
+    /// When the idle were last counted, and are next.
+    counted_at: Time,
     pub next: Time,
+    pub expires: Time,
     next_clearing: Time,
 }
 
@@ -46,6 +51,11 @@ impl Census {
     pub fn pool_size(&self, chunks: usize) -> usize {
         let strangers = self.proven.div_ceil(2).max(chunks.saturating_sub(3 * self.proven));
         self.proven.saturating_add(strangers).min(self.pool.len())
+    }
+
+    /// That of the pool. While nobody is proven, it has every stranger.
+    pub fn whole(&self) -> Capacity {
+        self.capacity(if self.proven == 0 { usize::MAX } else { 0 })
     }
 
     pub fn capacity(&self, chunks: usize) -> Capacity {
@@ -88,6 +98,15 @@ impl Fleet {
 }
 
 impl Scheduler {
+    /// Workers whom placement does not use, however many, make only the census itself rarer.
+    pub(crate) fn watch_fleet(&mut self) {
+        if self.now >= self.fleet.census.expires {
+            self.take_census();
+        } else if self.now >= self.fleet.census.next {
+            self.count_idle();
+        }
+    }
+
     pub(crate) fn take_census(&mut self) {
         let (now, fleet) = (self.now, &mut self.fleet);
         self.work += fleet.workers.len() as u64;
@@ -126,11 +145,39 @@ impl Scheduler {
         if counted > 0 {
             census.usual_threads = (*threads.select_nth_unstable((counted - 1) / 2).1).into();
         }
-        census.idle_share = idle as f64 / counted.max(1) as f64;
-        census.next = now + VISIT_PERIOD.max(fleet.workers.len() as Time * CENSUS_PERIOD_FOR_EACH);
+        census.expires = now + period(fleet.workers.len());
         if now >= census.next_clearing {
             fleet.gone.retain(|_, worker| now < worker.heard + RETENTION);
             census.next_clearing = now + RETENTION / 100;
         }
+        self.note_idle(idle, counted);
     }
+
+    fn count_idle(&mut self) {
+        let Census { pool, proven, .. } = &self.fleet.census;
+        let counted = if *proven > 0 { &pool[..*proven] } else { pool };
+        let workers = counted.iter().filter_map(|(address, _)| self.fleet.usable(address));
+        self.work += counted.len() as u64;
+        self.note_idle(workers.filter(|it| it.has_run_dry(self.now)).count(), counted.len());
+    }
+
+    fn note_idle(&mut self, idle: usize, counted: usize) {
+        let (now, fleet) = (self.now, &mut self.fleet);
+        let mut stretches = fleet.proven.all.iter().map(|it| fleet.workers[it].stretch(now));
+        let least = stretches.try_fold(u64::MAX, |least, it| (it > 1).then(|| it.min(least)));
+        let census = &mut fleet.census;
+        census.stretch = least.filter(|_| !fleet.proven.all.is_empty()).unwrap_or(1);
+        let (time, speed) = (now - census.counted_at, census.whole().speed);
+        self.reserve.supply += (census.idle_share * speed * time as f64) as Time;
+        self.pace.note_census(time, speed, self.admission.waiting_jobs > 0);
+        (census.idle_share, census.counted_at) = (idle as f64 / counted.max(1) as f64, now);
+        let is_crowded = census.expires > now + 2 * period(counted);
+        census.next = if is_crowded { now + period(counted) } else { census.expires };
+        self.overlook_stalled_runs();
+    }
+}
+
+/// Between two passes over so many workers.
+fn period(workers: usize) -> Time {
+    VISIT_PERIOD.max(workers as Time * CENSUS_PERIOD_FOR_EACH)
 }

@@ -98,6 +98,12 @@ impl Scheduler {
         votes.get(&(barrier, run.workload.steps[barrier].estimate))?.median
     }
 
+    /// By barrier. A step that nobody has timed has the plan's estimate.
+    pub(crate) fn usual_times(&self, run: &Run) -> impl Iterator<Item = Time> {
+        let costs = run.costs.iter().enumerate();
+        costs.map(move |(barrier, cost)| self.measured(run, barrier).unwrap_or(cost.usual))
+    }
+
     pub(crate) fn download(&self, worker: &Worker, bytes: u64) -> Time {
         let link = worker.link_bytes_per_s.unwrap_or(USUAL_LINK);
         let link = link.max(self.tuning.acceptable.link_bytes_per_s);

@@ -11,7 +11,7 @@ use crate::{Scheduler, Service, Time, runs::Run, worker::short};
 /// The work that there is, and the fleet that there is for it. Work is time on one usual core.
 #[derive(Clone, Debug, Default)]
 pub struct Outlook {
-    /// Each that has had a run in this term.
+    /// Each that has been promised something, or has had a run in this term.
     pub tenants: Vec<Queued>,
     /// The threads of the workers who are heard, and whom placement uses.
     pub cores: u64,
@@ -73,7 +73,7 @@ impl Scheduler {
     /// It reads each tenant and each live run once.
     pub fn outlook(&self) -> Outlook {
         let tenants = self.queue.tenants.iter().map(|tenant| {
-            let (name, service) = (tenant.name.clone(), tenant.service);
+            let (name, service) = (tenant.name.clone(), tenant.claim.service);
             Queued {
                 tenant: name,
                 done: tenant.done,
@@ -89,12 +89,12 @@ impl Scheduler {
                 queued.jobs += 1;
                 queued.job = run.homes.len() as Time * costs.iter().sum::<Time>();
                 queued.work += run.left(costs.into_iter());
-                let due = tenant.service.target.map(|target| run.arrived + target);
+                let due = queued.service.target.map(|target| run.arrived + target);
                 queued.due = queued.due.into_iter().chain(due).min();
             }
         }
         let census = &self.fleet.census;
-        let capacity = census.capacity(0);
+        let capacity = census.whole();
         Outlook {
             tenants,
             cores: capacity.threads,
@@ -122,6 +122,10 @@ impl Scheduler {
         let is_first = run.attempt == 1 && !run.is_repeat;
         let work = if is_first { self.core_time(run, run.barrier) } else { 0 };
         let run = &mut self.runs[&id];
+        let usual = run.costs[run.barrier].usual;
+        self.reserve.supply += usual;
+        self.pace.answered += if run.turn.is_reserved() { 0 } else { usual };
+        (run.moved_at, run.is_stalled) = (self.now, false);
         run.uncounted += work;
         if run.is_acknowledged {
             self.queue.tenants[run.tenant].done += core::mem::take(&mut run.uncounted);

@@ -35,6 +35,8 @@ use crate::{
 };
 
 const TICK: Time = 100 * MILLISECOND;
+/// Expected ends are worked out at each tick, or after so long for each live job.
+const EXPECTING_PERIOD_FOR_EACH: Time = MILLISECOND / 2;
 
 /// The choices that an operator may change.
 #[derive(Clone, Debug, Default)]
@@ -116,6 +118,7 @@ pub struct Core {
     actions: Vec<Action>,
     now: Time,
     next_tick: Time,
+    next_expecting: Time,
     archiving: Archiving,
     unreadable_records: u64,
     unreadable_may_name_blobs: bool,
@@ -150,6 +153,7 @@ impl Core {
             actions: Vec::new(),
             now,
             next_tick: now,
+            next_expecting: now,
             archiving: Archiving::default(),
             unreadable_records: records.unreadable,
             unreadable_may_name_blobs: records.may_name_blobs,
@@ -236,6 +240,11 @@ impl Core {
             self.fleet.follow_demand(&self.ledger);
             let held = self.proving.hold_back(self.ledger.limits().recent_batches);
             self.ledger.hold_back(held);
+            if self.now >= self.next_expecting {
+                let ends = self.fleet.scheduler.expected_ends();
+                self.next_expecting = self.now + ends.len() as Time * EXPECTING_PERIOD_FOR_EACH;
+                self.ledger.set_expected_ends(ends.into_iter().collect());
+            }
         }
         while let news = self.proving.take_news()
             && (!news.is_empty() || self.now >= self.fleet.scheduler.next_plan())

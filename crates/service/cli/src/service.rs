@@ -156,6 +156,10 @@ pub fn describe(job: &JobStatus) -> String {
         }
         _ => Ok(()),
     };
+    if let Some(end) = job.expected_at {
+        let seconds = end.saturating_sub(job.acknowledged_at) as f64 / 1e3;
+        let _ = write!(text, ", expected to take {seconds:.1} s in all");
+    }
     text
 }
 

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use shardproof_accountable::{Address, Id};
 use shardproof_circuit::Digest;
-use shardproof_scheduler::{Key, MILLISECOND, Time};
+use shardproof_scheduler::{Key, MILLISECOND, SECOND, Time};
 
 /// A request that a machine has received.
 pub struct Task {
@@ -14,6 +14,8 @@ pub struct Task {
     pub barrier: usize,
     pub priority: u64,
     pub keys: Vec<Key>,
+    /// When it has its slice.
+    pub ready: Time,
 }
 
 #[derive(Default)]
@@ -46,6 +48,13 @@ impl Machine {
         address.0[8..16].copy_from_slice(&born.to_le_bytes());
         let (round_trip, link_bytes_per_s) = (round_trip_ms * MILLISECOND, mbit * 125_000);
         Self { address, speed, round_trip, link_bytes_per_s, ..Self::default() }
+    }
+
+    /// Returns when its link will have carried them.
+    pub fn download(&mut self, now: Time, bytes: u64) -> Time {
+        let start = self.link_free.max(now + self.round_trip);
+        self.link_free = start + bytes * SECOND / self.link_bytes_per_s;
+        self.link_free
     }
 
     pub fn number(address: Address) -> usize {

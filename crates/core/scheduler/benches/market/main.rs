@@ -24,6 +24,12 @@ struct Scene {
     rate: f64,
     /// The time between two workers' standing still, and between two machines' being replaced.
     fault_gap: Option<Time>,
+    /// The arrivals are of tenants with this target, who share 60% of the fleet, and only they are
+    /// timed. The jobs in flight are another tenant's.
+    target: Option<Time>,
+    /// Workers have one core, and jobs have 32 to 48 chunks, as 2^25 gates of stacked witnesses do.
+    /// A circuit has four shards, all circuits have the same bases, and slices are downloaded.
+    is_stacked: bool,
     /// Its second half is measured.
     length: Time,
 }
@@ -36,6 +42,8 @@ const LONE: Scene = Scene {
     in_flight: 1,
     rate: 0.0,
     fault_gap: None,
+    target: None,
+    is_stacked: false,
     length: 240 * SECOND,
 };
 const BACKLOG: Scene = Scene { name: "backlog-128", tenants: 8, in_flight: 32, ..LONE };
@@ -43,7 +51,18 @@ const STREAM: Scene =
     Scene { name: "stream-1000", workers: 1000, tenants: 64, in_flight: 0, rate: 5.0, ..LONE };
 const MARKET: Scene =
     Scene { name: "market-1000", circuits: 64, rate: 8.0, length: 600 * SECOND, ..STREAM };
-const SCENES: [Scene; 11] = [
+const TARGETS: Scene = Scene {
+    name: "targets-128",
+    tenants: 4,
+    in_flight: 60,
+    rate: 0.3,
+    target: Some(10 * SECOND),
+    length: 2400 * SECOND,
+    ..LONE
+};
+const STACKED: Scene =
+    Scene { name: "stacked-1000", circuits: 64, rate: 15.0, is_stacked: true, ..STREAM };
+const SCENES: [Scene; 16] = [
     LONE,
     BACKLOG,
     Scene { name: "faults-128", in_flight: 0, rate: 0.55, fault_gap: Some(4 * SECOND), ..BACKLOG },
@@ -55,6 +74,11 @@ const SCENES: [Scene; 11] = [
     MARKET,
     Scene { name: "faults-1000", fault_gap: Some(500 * MILLISECOND), ..MARKET },
     Scene { name: "stream-4000", workers: 4000, ..STREAM },
+    Scene { name: "live-10000", tenants: 250, in_flight: 10_000, ..LONE },
+    TARGETS,
+    Scene { name: "targets-faults", fault_gap: Some(4 * SECOND), ..TARGETS },
+    STACKED,
+    Scene { name: "stacked-faults", fault_gap: Some(500 * MILLISECOND), ..STACKED },
 ];
 
 fn main() {
@@ -64,13 +88,15 @@ fn main() {
     for scene in SCENES.into_iter().filter(|scene| scene.name.contains(&part)) {
         let mut tally = World::new(scene, seed).play();
         tally.latencies.sort_unstable();
-        let (jobs, span) = (tally.latencies.len() as f64, (scene.length / 2) as f64);
+        tally.errors.sort_unstable_by(f64::total_cmp);
+        let (jobs, span) = (tally.jobs as f64, (scene.length / 2) as f64);
         let latency = |share: f64| {
-            tally.latencies.get((jobs * share) as usize).map_or(f64::NAN, |&it| it as f64 / 1e6)
+            let place = (tally.latencies.len() as f64 * share) as usize;
+            tally.latencies.get(place).map_or(f64::NAN, |&it| it as f64 / 1e6)
         };
         println!(
-            "{:13} {:5.2} jobs/s, median {:5.1} s, 99% {:5.1} s, {:4.1}% busy, {:4.1}% hedged; \
-             a job: {:5.1} downloads, {:6.1} ms of scheduling",
+            "{:14} {:5.2} jobs/s, median {:5.1} s, 99% {:5.1} s, {:4.1}% busy, {:4.1}% hedged; \
+             a job: {:5.1} downloads, {:6.1} ms of scheduling, its end {:2.0}% off",
             scene.name,
             jobs * 1e6 / span,
             latency(0.5),
@@ -79,6 +105,7 @@ fn main() {
             100.0 * tally.hedges as f64 / tally.requests as f64,
             tally.downloads as f64 / jobs,
             tally.scheduling.as_secs_f64() * 1e3 / jobs,
+            100.0 * tally.errors.get(tally.errors.len() / 2).unwrap_or(&f64::NAN),
         );
     }
 }

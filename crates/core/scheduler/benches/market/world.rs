@@ -10,8 +10,8 @@ use rand_chacha::ChaCha8Rng;
 use shardproof_accountable::{Address, Id, JobName, Question, Want};
 use shardproof_circuit::Digest;
 use shardproof_scheduler::{
-    Command, Demand, HandedBack, Key, Keys, MILLISECOND, Newcomer, SECOND, Scheduler, Standing,
-    Step, Time, Tuning, Usage, Workload,
+    Command, Demand, HandedBack, Key, Keys, MILLISECOND, Newcomer, SECOND, Scheduler, Service,
+    Standing, Step, Time, Tuning, Usage, Workload,
 };
 
 use crate::{
@@ -39,13 +39,20 @@ const STORE_BYTES_PER_S: u64 = 7_000_000;
 /// From a barrier's last answer until the next is asked.
 const GAP: Time = 100 * MILLISECOND;
 const FETCHES_AT_ONCE: usize = 3;
+const SLICE_BYTES: u64 = 1 << 20;
+/// One core then takes 0.36 s for a chunk, as was measured for `payments`.
+const STACKED_SPEED: f64 = 0.83;
+const PATIENT: &str = "patient";
 const PAUSE: Time = 10 * SECOND;
 
 type Event = Box<dyn FnOnce(&mut World)>;
 
 #[derive(Default)]
 pub struct Tally {
+    pub jobs: u64,
     pub latencies: Vec<Time>,
+    /// How far each job ended from where it was first expected to, as a share of its time.
+    pub errors: Vec<f64>,
     pub busy: Time,
     pub requests: u64,
     pub hedges: u64,
@@ -58,6 +65,7 @@ struct Job {
     workload: Workload,
     slice_bytes: Vec<u64>,
     due: Time,
+    expected: Option<Time>,
     barrier: usize,
     wanted: BTreeSet<u32>,
     signers: Vec<Option<Address>>,
@@ -117,7 +125,11 @@ impl World {
         let circuit = |number: u128| {
             let chunks = if number.is_multiple_of(2) { 256 } else { 1 << (number / 2 % 8) };
             let key = |kind, chunk| Key { digest: digest(number, kind, chunk), bytes: KEY_BYTES };
-            let chunks = (0..chunks).map(|chunk| vec![key(0, chunk), key(1, chunk)]).collect();
+            let basis = |chunk| Key { digest: digest(0, 1, chunk), bytes: KEY_BYTES };
+            let chunks = match scene.is_stacked {
+                true => (0..48).map(|chunk| vec![key(0, chunk % 4), basis(chunk)]).collect(),
+                false => (0..chunks).map(|chunk| vec![key(0, chunk), key(1, chunk)]).collect(),
+            };
             Keys { cut: digest(number, 2, 0), chunks }
         };
         Self {
@@ -139,7 +151,13 @@ impl World {
 
     pub fn play(mut self) -> Tally {
         (0..self.scene.workers).for_each(|number| self.join(number));
-        (0..self.scene.in_flight).for_each(|_| self.at(SECOND, Self::submit));
+        (0..self.scene.in_flight).for_each(|_| self.at(SECOND, Self::refill));
+        if let target @ Some(_) = self.scene.target {
+            let service = Service { share: 0.6 / self.scene.tenants as f64, target };
+            let names = (0..self.scene.tenants).map(|tenant| format!("tenant-{tenant}"));
+            self.scheduler.promise(&names.map(|name| (name, service)).collect());
+        }
+        self.at(SECOND, Self::foretell);
         self.at(SECOND, Self::arrive);
         self.at(SECOND, Self::strike);
         self.at(self.scene.length / 2, |world| world.tally = Tally::default());
@@ -193,7 +211,9 @@ impl World {
 
     fn join(&mut self, number: usize) {
         let worker = self.machines[number].address;
-        let newcomer = Newcomer { threads: 2, cache_bytes: 16 << 30, ..Newcomer::default() };
+        let threads = if self.scene.is_stacked { 1 } else { 2 };
+        self.machines[number].speed *= if self.scene.is_stacked { STACKED_SPEED } else { 1.0 };
+        let newcomer = Newcomer { threads, cache_bytes: 16 << 30, ..Newcomer::default() };
         self.tell(|it| it.join(worker, newcomer)).expect("there is room");
         self.post(worker, Self::beat);
     }
@@ -206,7 +226,7 @@ impl World {
 
     fn arrive(&mut self) {
         if self.scene.rate > 0.0 {
-            self.submit();
+            self.submit(false);
             let gap = -self.traffic.random::<f64>().ln() * 1e6 / self.scene.rate;
             self.at(self.now + gap as Time, Self::arrive);
         }
@@ -222,18 +242,38 @@ impl World {
         self.at(self.now + gap, Self::strike);
     }
 
-    /// A tenant's share of the jobs falls as one over its number.
-    fn submit(&mut self) {
-        let tenant = (self.scene.tenants as f64 + 1.0).powf(self.traffic.random()) as usize - 1;
-        let keys = self.circuits[tenant % self.circuits.len()].clone();
+    fn foretell(&mut self) {
+        for (run, end) in self.scheduler.expected_ends() {
+            self.jobs.entry(run).and_modify(|job| _ = job.expected.get_or_insert(end));
+        }
+        self.at(self.now + SECOND / 4, Self::foretell);
+    }
+
+    fn refill(&mut self) {
+        self.submit(self.scene.target.is_some());
+    }
+
+    /// A tenant's share of the jobs falls as one over its number, unless their shares are reserved.
+    fn submit(&mut self, is_patient: bool) {
+        let (tenants, lot) = (self.scene.tenants as f64, self.traffic.random());
+        let tenant = match self.scene.target {
+            Some(_) => (tenants * lot) as usize,
+            None => (tenants + 1.0).powf(lot) as usize - 1,
+        };
+        let mut keys = self.circuits[tenant % self.circuits.len()].clone();
+        if self.scene.is_stacked {
+            keys.chunks = keys.chunks[..4 * self.traffic.random_range(8..=12)].into();
+        }
+        let tenant = if is_patient { PATIENT.into() } else { format!("tenant-{tenant}") };
         self.count += 1;
         let (run, chunks) = (Id(u128::from(self.count).to_be_bytes()), keys.chunks.len());
-        let name = JobName { tenant: format!("tenant-{tenant}"), batch: self.count, run };
+        let name = JobName { tenant, batch: self.count, run };
         let steps = STEPS.map(|(time, is_heavy)| Step { estimate: 2 * time, is_heavy }).into();
         let job = Job {
             workload: Workload { job: name, keys, chunk_rows: 1 << 17, steps },
-            slice_bytes: vec![1 << 17; chunks],
+            slice_bytes: vec![if self.scene.is_stacked { SLICE_BYTES } else { 1 << 17 }; chunks],
             due: self.now,
+            expected: None,
             barrier: 0,
             wanted: (0..chunks as u32).collect(),
             signers: vec![None; chunks],
@@ -262,10 +302,14 @@ impl World {
         (job.barrier, job.wanted) = (job.barrier + 1, (0..job.signers.len() as u32).collect());
         if job.barrier == STEPS.len() {
             let job = self.jobs.remove(&run).expect("it is live");
-            self.tally.latencies.push(self.now - job.due);
+            let (time, is_patient) = (self.now - job.due, job.workload.job.tenant == PATIENT);
+            let error = job.expected.map(|end| end.abs_diff(self.now) as f64 / time as f64);
+            self.tally.jobs += 1;
+            self.tally.latencies.extend((!is_patient).then_some(time));
+            self.tally.errors.extend(error);
             self.tell(|it| it.vouch_for(job.helpers));
-            if self.scene.in_flight > 0 {
-                self.submit();
+            if is_patient || self.scene.rate == 0.0 {
+                self.refill();
             }
         }
     }
@@ -279,7 +323,14 @@ impl World {
                 let reads = 1 + usize::from(STEPS[barrier].1);
                 let keys = workload.keys.chunks[chunk as usize][..reads].to_vec();
                 self.post(worker, move |world, number| {
-                    let task = Task { request, run, chunk, barrier, priority, keys };
+                    let (now, is_stacked) = (world.now, world.scene.is_stacked);
+                    let machine = &mut world.machines[number];
+                    let mut ready = now;
+                    if is_stacked && !machine.warm.get(&run).is_some_and(|it| it.contains(&chunk)) {
+                        ready = machine.download(now, SLICE_BYTES);
+                        world.on(worker, ready, Self::work);
+                    }
+                    let task = Task { request, run, chunk, barrier, priority, keys, ready };
                     let queue = &mut world.machines[number].queue;
                     queue.insert(queue.partition_point(|it| it.priority <= priority), task);
                     world.work(number);
@@ -321,9 +372,8 @@ impl World {
             let Some(&Key { digest, bytes }) = lacking else { return };
             let store = STORE_BYTES_PER_S * self.scene.workers as u64;
             self.store_free = self.store_free.max(self.now) + bytes * SECOND / store;
-            machine.link_free = machine.link_free.max(self.now + machine.round_trip)
-                + bytes * SECOND / machine.link_bytes_per_s;
-            let (worker, done) = (machine.address, machine.link_free.max(self.store_free));
+            let (worker, done) = (machine.address, machine.download(self.now, bytes));
+            let done = done.max(self.store_free);
             machine.keys.insert(digest, false);
             machine.fetches += 1;
             self.tally.downloads += 1;
@@ -349,6 +399,7 @@ impl World {
             let fits = |it: &Task| {
                 usize::from(STEPS[it.barrier].1) == lane
                     && running[lane].is_none()
+                    && it.ready <= now
                     && it.keys.iter().all(|key| keys.get(&key.digest) == Some(&true))
             };
             let Some(next) = queue.iter().position(fits) else { continue };

@@ -21,7 +21,7 @@ use super::{
 use crate::{
     SECOND, Scheduler, Time,
     runs::Run,
-    tuning::{DRAWN, SMALL_POOL},
+    tuning::{DRAWN, FORGIVEN_ARREARS, SMALL_POOL},
     worker::Worker,
 };
 
@@ -49,6 +49,11 @@ impl Layout {
         self.trials.get(&chunk).copied().filter(|_| run.barrier == 0 && run.attempt == 1)
     }
 
+    /// See [`Shares`].
+    pub fn height_and_reach(&self) -> (f64, Time) {
+        (self.shares.height, self.shares.reach)
+    }
+
     pub fn tries(&self, chunk: u32, worker: Option<Address>) -> bool {
         worker.is_some() && self.trials.get(&chunk) == worker.as_ref()
     }
@@ -57,9 +62,10 @@ impl Layout {
 impl Scheduler {
     pub(super) fn lay_out(&mut self, id: Id) {
         let chunks = self.runs[&id].homes.len();
-        // A new leader's census may be older than most of its workers.
-        let counted = self.fleet.census.pool_size(usize::MAX);
-        if counted <= chunks + SMALL_POOL
+        // A census of a small fleet costs no more than the layout. A new leader's may be older than
+        // most of its workers.
+        if self.fleet.workers.len() <= chunks + SMALL_POOL
+            || self.fleet.census.pool_size(usize::MAX) == 0
             || self.runs[&id].is_resumed && self.fleet.census.has_missed_some
         {
             self.take_census();
@@ -116,9 +122,8 @@ impl Scheduler {
         let lanes = considered.into_iter().filter(|(address, _)| !run.set_aside.contains(address));
         let lanes = lanes.map(|(address, worker)| {
             let (slowness, round_trip) = (worker.slowness(self.busy), self.round_trip(worker));
-            let record = self.lateness(worker)
-                + worker.measured.penalty(self.now)
-                + self.risk(run, &address);
+            let record =
+                self.lateness(worker) + self.penalty(run, worker) + self.risk(run, &address);
             let load = (self.load_before(run, &address, worker) as f64 * slowness) as Time + record;
             Lane {
                 address,
@@ -132,6 +137,15 @@ impl Scheduler {
             }
         });
         lanes.collect()
+    }
+
+    /// While jobs queue, a reliable worker gets its share of the line, however late it has been. Left out, it would stand idle
+    /// while requests grew overdue at the others.
+    pub(super) fn penalty(&self, run: &Run, worker: &Worker) -> Time {
+        let is_needed = self.admission.waiting_jobs > 0
+            && !run.turn.is_reserved()
+            && worker.measured.arrears < FORGIVEN_ARREARS;
+        if is_needed { 0 } else { worker.measured.penalty(self.now) }
     }
 
     /// What the worker has left of the runs that it serves before this one, at the usual speed.

@@ -30,7 +30,7 @@ impl Scheduler {
             if !worker.is_proven() || !worker.measured.is_timed() || penalty > JITTER {
                 lane.most = lane.held;
             }
-            lane.load -= penalty;
+            lane.load -= self.penalty(run, worker);
         }
         let Some(shares) = job.share_out(&mut lanes, chunks, self.reaches_to_try()) else { return };
         job.add_slack(&mut lanes, shares);

@@ -67,16 +67,57 @@ fn backlog_of_a_steady_tenant(has_dear_job: bool, has_light_tenant: bool) -> usi
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_dear_job_on_an_eighth_of_the_fleet_keeps_no_tenant_from_the_rest() {
     assert!(backlog_of_a_steady_tenant(false, true) <= 10);
     let left = [false, true].map(|has_light| backlog_of_a_steady_tenant(true, has_light));
-    assert!(left.iter().all(|&it| it <= 10), "known issue: {left:?} wait beside idle workers");
+    assert!(left.iter().all(|&it| it <= 10), "{left:?} wait beside idle workers");
 }
 
-/// The long job holds the front of the queue, so the flood's turns begin 10 s in the past.
+/// The large job's answers go nowhere, as when its blame is slow. Two tenants send ten jobs a second.
 #[test]
-#[should_panic(expected = "known issue")]
+fn nor_does_a_large_job_that_stands_still() {
+    let mut rig = Rig::warm(Tuning::default(), 128, 32);
+    let large = rig.submit("large", DEAR);
+    (large.workload.keys.cut.0[0], large.set_aside) = (1, (0..32).map(address).collect());
+    large.workload.steps[0].estimate = SECOND;
+    rig.chunks = 4;
+    for batch in 0..400 {
+        rig.submit(["steady", "other"][batch as usize % 2], batch).workload.steps[1].estimate =
+            SECOND;
+        rig.wait(50 * MILLISECOND);
+    }
+    assert!(rig.is_live(DEAR) && rig.jobs.len() <= 30, "{}", rig.jobs.len());
+}
+
+/// The flood waits behind its own tenant's jobs, which stand still and are as many as it may have.
+#[test]
+fn a_flood_gains_no_turns_from_waiting_for_its_own_tenant() {
+    let mut rig = Rig::warm(Tuning::default(), 4, 16);
+    rig.chunks = 1;
+    for batch in 500..532 {
+        let blocker = rig.submit("flood", batch);
+        (blocker.workload.keys.cut.0[0], blocker.set_aside) = (1, (0..16).map(address).collect());
+        blocker.workload.steps.iter_mut().for_each(|step| step.estimate = 1);
+    }
+    rig.chunks = 4;
+    (1000..1200).for_each(|batch| _ = rig.submit("flood", batch));
+    for batch in 0..100 {
+        rig.submit("steady", batch);
+        rig.wait(100 * MILLISECOND);
+    }
+    rig.wait(SECOND);
+    assert!(!rig.is_live(99) && rig.is_live(1000));
+    rig.jobs.retain(|_, job| job.workload.job.batch >= 1000);
+    rig.submit("steady", 100);
+    while rig.is_live(100) {
+        rig.wait(MILLISECOND);
+    }
+    let passed = (1000..1200).filter(|&batch| !rig.is_live(batch)).count();
+    assert!(passed <= 16, "{passed}");
+}
+
+/// If the long job held the front of the queue, the flood's turns would begin 10 s in the past.
+#[test]
 fn a_flood_gains_no_turns_from_the_time_that_a_long_job_has_run() {
     let [without, with] = [false, true].map(|has_dear_job| {
         let mut rig = Rig::warm(Tuning::default(), 4, 16);
@@ -98,11 +139,10 @@ fn a_flood_gains_no_turns_from_the_time_that_a_long_job_has_run() {
         (1000..1200).filter(|&batch| !rig.is_live(batch)).count()
     });
     assert!(without <= 16, "{without}");
-    assert!(with <= 16, "known issue: it waited for {with} jobs of the flood, and not {without}");
+    assert!(with <= 16, "it waited for {with} jobs of the flood, and not {without}");
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn strangers_who_take_no_work_are_not_counted_again_for_each_job() {
     const CROWD: usize = 16_000;
     for is_draining in [false, true] {
@@ -121,7 +161,7 @@ fn strangers_who_take_no_work_are_not_counted_again_for_each_job() {
             rig.scheduler.work() - before
         });
         // Three regular censuses at most fall within that time.
-        assert!(with <= without + 4 * CROWD as u64, "known issue: {with} against {without}");
+        assert!(with <= without + 4 * CROWD as u64, "{with} against {without}");
     }
 }
 
@@ -192,7 +232,6 @@ fn nor_do_those_who_reconnect_to_seem_idle_and_claim_every_chunk() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_backlog_gets_few_copies_when_the_whole_fleet_becomes_ten_times_as_slow() {
     for tenants in [1, 20] {
         let mut rig = Rig::warm(Tuning::default(), 12, 16);
@@ -201,8 +240,30 @@ fn a_backlog_gets_few_copies_when_the_whole_fleet_becomes_ten_times_as_slow() {
         (0..16).for_each(|it| rig.hand(it).slowness = 10);
         rig.finish();
         let (sent, needed) = (rig.sent.len(), 20 * 12 * STEPS.len());
-        assert!(sent <= needed + needed / 10, "known issue: {sent} for {needed}");
+        assert!(sent <= needed + needed / 10, "{sent} for {needed}");
     }
+}
+
+/// The attackers first answer a backlog ten times too slowly, and then stall.
+#[test]
+fn slow_attackers_cannot_stretch_allowances_beside_one_honest_worker() {
+    let [alone, beside] = [10, 2].map(|slowness| {
+        let mut rig = Rig::warm(Tuning::default(), 16, 16);
+        (0..16).for_each(|it| rig.hand(it).slowness = if it == 0 { slowness } else { 10 });
+        (0..6).for_each(|batch| _ = rig.submit("north", batch));
+        rig.finish();
+        rig.wait(2 * SECOND);
+        (0..16).for_each(|it| rig.hand(it).habit = Habit::Sits);
+        let start = rig.now;
+        rig.submit("north", 6);
+        while rig.scheduler.books().overdue.is_empty() {
+            rig.wait(MILLISECOND);
+        }
+        rig.now - start
+    });
+    let limits = Tuning::default().acceptable;
+    let allowance = limits.round_trip + KEY_BYTES * SECOND / limits.link_bytes_per_s + 2 * HEAVY;
+    assert!(beside <= allowance + 2 * MILLISECOND && alone > 2 * allowance, "{beside} {alone}");
 }
 
 #[test]

@@ -36,9 +36,7 @@ fn runs_that_wait_in_the_queue_cost_nothing() {
     assert_eq!(long, short);
 }
 
-/// It is over 4%.
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_shared_fleet_that_keeps_changing_its_speeds_is_hedged_within_the_budget() {
     let mut rig = Rig::warm(Tuning::default(), 32, 16);
     (0..60).for_each(|batch| _ = rig.submit("north", batch));
@@ -50,9 +48,5 @@ fn a_shared_fleet_that_keeps_changing_its_speeds_is_hedged_within_the_budget() {
         }
     }
     let needed = 60 * 32 * STEPS.len();
-    assert!(
-        rig.sent.len() <= needed + 3 * needed / 100,
-        "known issue: {} for {needed}",
-        rig.sent.len()
-    );
+    assert!(rig.sent.len() <= needed + 3 * needed / 100, "{} for {needed}", rig.sent.len());
 }

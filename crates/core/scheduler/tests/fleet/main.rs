@@ -6,5 +6,6 @@ mod load;
 mod outlook;
 mod placement;
 mod queue;
+mod reserving;
 mod rig;
 mod standing;

@@ -133,6 +133,7 @@ pub struct Ledger {
     cell: u32,
     directory: Directory,
     short_of_workers: bool,
+    expected_ends: BTreeMap<Id, Time>,
     unpaid: BTreeMap<String, Unpaid>,
     pauses: Pauses,
     counts: Overview,
@@ -166,6 +167,7 @@ impl Ledger {
             cell: 0,
             directory,
             short_of_workers: false,
+            expected_ends: BTreeMap::new(),
             unpaid: BTreeMap::new(),
             pauses: Pauses::new(),
             counts: Overview::default(),
@@ -197,6 +199,11 @@ impl Ledger {
     /// Only for what tenants are told.
     pub fn set_short_of_workers(&mut self, is_short: bool) {
         self.short_of_workers = is_short;
+    }
+
+    /// So is this, by run.
+    pub fn set_expected_ends(&mut self, ends: BTreeMap<Id, Time>) {
+        self.expected_ends = ends;
     }
 
     /// Each tenant's runs that wait for their receipts. A tenant with too many is held back.

@@ -38,6 +38,7 @@ pub fn status_of(tenant: &str, batch: u64, job: &JobRecord, next_batch: u64) -> 
         blame_ms: job.effort.blame.div_ceil(MILLISECOND),
         acknowledged_at: job.acknowledged_at / MILLISECOND,
         deadline: job.deadline / MILLISECOND,
+        expected_at: None,
         finished_at: job.finished_at.map(|at| at / MILLISECOND),
     }
 }
@@ -72,16 +73,19 @@ impl Ledger {
 
     pub(super) fn status(&self, tenant: &str, batch: u64, job: &JobRecord) -> JobStatus {
         let mut status = status_of(tenant, batch, job, self.next_batch(tenant));
-        let Some(run) = job.run() else { return status };
+        let Some(mut run) = job.run() else { return status };
         if self.admitted.contains(&run) {
             (status.state, status.waiting) = (JobState::Proving, None);
         }
         let twin = job.statement.and_then(|statement| self.live_twin(tenant, statement));
         if let Some(batch) = twin.filter(|&twin| job.follows && twin != batch) {
             status.waiting = Some(Waiting::Twin { batch });
+            run = self.unarchived(tenant, batch).ok().and_then(JobRecord::run).unwrap_or(run);
         }
+        status.expected_at =
+            self.expected_ends.get(&run).map(|end| self.now.max(*end) / MILLISECOND);
         if self.short_of_workers {
-            status.waiting = Some(Waiting::Workers);
+            (status.waiting, status.expected_at) = (Some(Waiting::Workers), None);
         }
         if self.waits_for_span(tenant, batch, job) {
             status.waiting = Some(Waiting::Span);

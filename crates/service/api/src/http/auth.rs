@@ -1,6 +1,7 @@
 //! Bearer tokens. A handler says who may call it by the extractor that it takes.
 
-use std::{collections::HashMap, iter::repeat, path::Path, sync::Arc, sync::atomic::Ordering};
+use std::collections::{BTreeMap, HashMap};
+use std::{iter::repeat, path::Path, sync::Arc, sync::atomic::Ordering, time::Duration};
 
 use axum::extract::{FromRequestParts, Query};
 use axum::http::{HeaderMap, header::AUTHORIZATION, request::Parts};
@@ -25,7 +26,17 @@ pub enum Caller {
 }
 
 /// Tokens are looked up by their hash, so the time that a guess takes says nothing about them.
-pub struct Holders(Reloading<HashMap<String, Caller>>);
+pub struct Holders(Reloading<Listed>);
+
+/// What the tenants file says.
+#[derive(Debug)]
+struct Listed {
+    callers: HashMap<String, Caller>,
+    shares: Shares,
+}
+
+/// As [`Tokens::shares`] gives them.
+pub(super) type Shares = BTreeMap<String, (f64, Option<Duration>)>;
 
 impl Holders {
     /// Reads the tenants file, and again whenever it changes.
@@ -34,7 +45,7 @@ impl Holders {
             .map(Self)
     }
 
-    fn parse(text: &str) -> anyhow::Result<HashMap<String, Caller>> {
+    fn parse(text: &str) -> anyhow::Result<Listed> {
         // Only the message: the parser's full error quotes the line, which may hold a token.
         let listed: Tokens =
             toml::from_str(text).map_err(|e| anyhow::anyhow!("{}", e.message()))?;
@@ -42,6 +53,7 @@ impl Holders {
         if tokens != listed {
             tracing::warn!("the tenants file holds tokens in the clear, where hashes would do");
         }
+        let shares = tokens.shares().map_err(anyhow::Error::msg)?;
         let tenants = tokens.tenants.into_iter().map(|(name, list)| (Caller::Tenant(name), list));
         let others = [
             (Caller::Operator, tokens.operators),
@@ -49,7 +61,13 @@ impl Holders {
             (Caller::Judge, tokens.judges),
         ];
         let each = |(caller, list): (Caller, Vec<String>)| list.into_iter().zip(repeat(caller));
-        Ok(tenants.chain(others).flat_map(each).collect())
+        Ok(Listed { callers: tenants.chain(others).flat_map(each).collect(), shares })
+    }
+
+    /// The tenants' reservations, and what returns once they have changed.
+    pub(super) fn shares(&self) -> (Shares, impl Future<Output = ()> + use<>) {
+        let listed = self.0.get();
+        (listed.shares.clone(), self.0.until(move |now| now.shares != listed.shares))
     }
 
     /// From then on the connection is the caller's, and no stranger's. It lasts no longer than the token.
@@ -70,14 +88,15 @@ impl Holders {
     pub(super) fn token(&self, headers: &HeaderMap) -> Option<Token> {
         let (scheme, token) = headers.get(AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
         let hash = Tokens::hash(token.trim());
-        let caller = self.0.get().get(&hash)?.clone();
+        let caller = self.0.get().callers.get(&hash)?.clone();
         scheme.eq_ignore_ascii_case("bearer").then_some(Token { hash, caller })
     }
 
     /// Returns once the token is no longer its caller's.
     pub(super) fn revoked(&self, token: Option<Token>) -> impl Future<Output = ()> + use<> {
-        self.0
-            .until(move |all| token.as_ref().is_none_or(|it| all.get(&it.hash) != Some(&it.caller)))
+        self.0.until(move |all| {
+            token.as_ref().is_none_or(|it| all.callers.get(&it.hash) != Some(&it.caller))
+        })
     }
 
     /// Returns once that is so of the token of a connection's latest call.
@@ -205,7 +224,7 @@ impl FromRequestParts<Api> for Viewed {
 impl Holders {
     /// Every tenant's name, sorted.
     pub fn tenants(&self) -> std::collections::BTreeSet<String> {
-        self.0.get().values().filter_map(Caller::tenant).map(str::to_owned).collect()
+        self.0.get().callers.values().filter_map(Caller::tenant).map(str::to_owned).collect()
     }
 }
 
@@ -246,6 +265,30 @@ mod tests {
         ] {
             let error = Holders::parse(&bad).expect_err(&bad);
             assert!(!format!("{error:#}").contains(token), "{error}");
+        }
+    }
+
+    #[test]
+    fn reservations_leave_a_fifth_of_the_fleet_and_those_without_a_share_divide_the_rest() {
+        let parse =
+            |text| Holders::parse(&format!("[tenants]\na=[]\nb=[]\nc=[]\n[reservations]\n{text}"));
+        let shares = parse("a.share = 0.3\nb.target_s = 10\nc.target_s = 0.5").unwrap().shares;
+        let targets =
+            [None, Some(10_000), Some(500)].map(|it| it.map(super::Duration::from_millis));
+        assert!(shares.into_values().eq([0.3, 0.25, 0.25].into_iter().zip(targets)));
+        assert!(parse("a.share = 0.1\nb.share = 0.4\nc.share = 0.3").is_ok());
+        for (bad, why) in [
+            ("d.share = 0.1", "not under [tenants]"),
+            ("a.share = 20", "the share of a must"),
+            ("a.share = nan", "the share of a must"),
+            ("a.share = 0", "the share of a must"),
+            ("a.target_s = -1", "the target_s of a must"),
+            ("a.target_s = inf", "the target_s of a must"),
+            ("a.target = 10", "unknown field `target`"),
+            ("a.share = 0.5\nb.share = 0.4", "add up to 0.9"),
+            ("a.share = 0.8\nb.target_s = 1", "some left"),
+        ] {
+            assert!(parse(bad).expect_err(bad).to_string().contains(why), "{bad}");
         }
     }
 }

@@ -128,7 +128,7 @@ pub async fn serve(
 }
 
 /// What one cell's routes need done beside the calls.
-async fn keep_up(Api { intake, holders, forwarder, .. }: Api) {
+async fn keep_up(Api { node, intake, holders, forwarder, .. }: Api) {
     let revoked = |tenant: &str, hash: &str| {
         let token = auth::Token { hash: hash.into(), caller: auth::Caller::Tenant(tenant.into()) };
         holders.revoked(Some(token)).boxed().shared()
@@ -138,6 +138,19 @@ async fn keep_up(Api { intake, holders, forwarder, .. }: Api) {
         never = intake.collect() => match never {},
         never = intake.watch_disk() => match never {},
         never = forwarder.watch() => match never {},
+        never = pass_on_reservations(&node, &holders) => never,
+    }
+}
+
+/// To each term of this coordinator's, and again whenever the file changes them.
+async fn pass_on_reservations(node: &Node, holders: &Holders) -> ! {
+    loop {
+        let (leader, (shares, changed)) = (node.elected().await, holders.shares());
+        leader.reserve(shares).await;
+        tokio::select! {
+            () = changed => {}
+            () = node.deposed(&leader) => {}
+        }
     }
 }
 

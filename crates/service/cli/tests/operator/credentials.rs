@@ -4,6 +4,7 @@ use std::fs;
 use std::process::Command;
 
 use shardproof_lab::cluster::credentials::{CA, CERTIFICATE, TOKENS};
+use shardproof_protocol::api::Capacity;
 
 use crate::rig::{Rig, TENANT, get, until};
 
@@ -39,6 +40,38 @@ async fn a_tenant_is_added_and_revoked_and_only_hashes_are_stored() {
     until("the revocation", async || status(new).await == 401).await;
     rig.prove().await;
     assert!(coordinator.process.is_running() && !log(&rig).contains("not leading"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_reservation_follows_the_file_and_outlasts_a_restart_and_a_new_token() {
+    let rig = Rig::start(1, "", None).await;
+    let (coordinator, file) = (&rig.cluster.coordinators[0], rig.cluster.credentials.file(TOKENS));
+    let (patient, token) = (fs::read_to_string(&file).unwrap(), rig.operator_token());
+    let target_becomes = async |target: Option<u64>| {
+        until("the target", async || {
+            let (_, body) = get(coordinator, "/v1/capacity", &token).await;
+            let tenants = serde_json::from_str(&body).map(|it: Capacity| it.tenants);
+            let mut tenants = tenants.into_iter().flatten();
+            tenants.any(|it| it.tenant == TENANT && it.target_ms == target)
+        })
+        .await
+    };
+    let reserve = |words| fs::write(&file, format!("{patient}\n[reservations.{TENANT}]\n{words}"));
+    reserve("share = 0.25\ntarget_s = 10").unwrap();
+    rig.prove().await;
+    target_becomes(Some(10_000)).await;
+
+    reserve("share = 25").unwrap();
+    until("a complaint", async || log(&rig).contains("must be from")).await;
+    target_becomes(Some(10_000)).await;
+    reserve("target_s = 2.5").unwrap();
+    target_becomes(Some(2500)).await;
+    rig.folder.run(0, &format!("token add --market --tenants {}", file.display()));
+    coordinator.process.restart().unwrap();
+    rig.prove().await;
+    target_becomes(Some(2500)).await;
+    fs::write(&file, &patient).unwrap();
+    target_becomes(None).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

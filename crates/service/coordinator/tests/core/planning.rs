@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use shardproof_circuit::{Digest, generate::Kind};
-use shardproof_coordinator::records::Statement;
+use shardproof_coordinator::records::{Lookup, Statement};
 use shardproof_coordinator::{
     Policy,
     core::{Action, Core},
@@ -103,9 +103,33 @@ fn turn_of_a_newcomer(backlog: u64) -> u64 {
 
 #[test]
 fn a_newcomer_waits_behind_a_burst_but_not_behind_a_backlog() {
-    let job = turn_of_a_newcomer(0);
-    assert!(job > 0);
-    assert_eq!([3, 8, 60].map(turn_of_a_newcomer), [3, 8, 8].map(|ahead| (ahead + 1) * job));
+    let [first, second] = [0, 1].map(turn_of_a_newcomer);
+    assert!(second > first);
+    let behind = |ahead| first + ahead * (second - first);
+    assert_eq!([3, 8, 60].map(turn_of_a_newcomer), [3, 8, 8].map(behind));
+}
+
+#[test]
+fn a_live_job_shows_its_expected_end_while_there_are_workers() {
+    let (mut core, cut) = core_with_a_circuit();
+    (0..3).for_each(|batch| _ = submit(&mut core, &cut, batch));
+    Store::default().follow(&mut core);
+    let ends = |core: &mut Core| {
+        core.actions();
+        [0, 1, 2].map(|batch| match core.ledger(|l| l.job("tenant", batch)) {
+            Ok(Lookup::Here((status, _))) => status.expected_at,
+            _ => panic!("batch {batch} is gone"),
+        })
+    };
+    assert_eq!(ends(core.at(SECOND)), [None; 3]);
+    let hand = Hand::join(&mut core, 1);
+    ends(core.at(SECOND * 3 / 2));
+    core.at(2 * SECOND).report(hand.session, Report::Pong);
+    let [first, second, third] = ends(&mut core).map(Option::unwrap);
+    assert!(2000 < first && first < second && second < third, "{first} {second} {third}");
+    core.ledger(|l| l.cancel("tenant", 0)).unwrap();
+    let [cancelled, _, later] = ends(core.at(2 * SECOND + 100 * MILLISECOND));
+    assert!(cancelled.is_none() && later.unwrap() > 2100, "it has had no answer: {later:?}");
 }
 
 #[test]

@@ -1,17 +1,21 @@
 //! Who may call the API.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 const MIN_TOKEN_CHARS: usize = 16;
 const MAX_NAME_CHARS: usize = 64;
+/// The rest of the fleet is always left for the patient.
+const MOST_RESERVED: f64 = 0.8;
+const LEAST_SHARE: f64 = 0.0001;
+const LONGEST_TARGET_S: f64 = 86_400.0;
 const HASHED: &str = "sha256:";
 
 /// The tenants file, which is TOML. A holder may have several tokens, so that one can be replaced.
 /// Each is listed as `sha256:` and its hash in hexadecimal, or else as it is.
-#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Tokens {
     /// They read everything but witnesses and circuits, and change nothing.
@@ -23,6 +27,21 @@ pub struct Tokens {
     pub judges: Vec<String>,
     /// Each sees only its own circuits and jobs.
     pub tenants: BTreeMap<String, Vec<String>>,
+    /// By tenant. The others are patient.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub reservations: BTreeMap<String, Reservation>,
+}
+
+/// What the operator promises one tenant.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Reservation {
+    /// Its part of the fleet. Those without one divide what the others leave.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub share: Option<f64>,
+    /// How long a job should take from its acknowledgement.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub target_s: Option<f64>,
 }
 
 impl Tokens {
@@ -48,6 +67,7 @@ impl Tokens {
         if let Some(name) = self.tenants.keys().find(|name| !Self::is_name(name)) {
             return Err(format!("{name:?} is not 1 to {MAX_NAME_CHARS} of a-z, 0-9, _ and -"));
         }
+        self.shares()?;
         let mut seen = std::collections::BTreeSet::new();
         for entry in self.lists().flatten() {
             let is_token =
@@ -67,6 +87,35 @@ impl Tokens {
             }
         }
         Ok(self)
+    }
+
+    /// The share and the target of each tenant that has a reservation.
+    pub fn shares(&self) -> Result<BTreeMap<String, (f64, Option<Duration>)>, String> {
+        let given = Vec::from_iter(self.reservations.values().filter_map(|it| it.share));
+        let (sum, others) = (given.iter().sum::<f64>(), self.reservations.len() - given.len());
+        let mut shares = BTreeMap::new();
+        for (name, Reservation { share, target_s }) in &self.reservations {
+            let fault = if !self.tenants.contains_key(name) {
+                format!("{name:?} has a reservation, but is not under [tenants]")
+            } else if share.is_some_and(|it| !(LEAST_SHARE..=MOST_RESERVED).contains(&it)) {
+                format!("the share of {name} must be from {LEAST_SHARE} to {MOST_RESERVED}")
+            } else if target_s.is_some_and(|it| !(0.001..=LONGEST_TARGET_S).contains(&it)) {
+                format!("the target_s of {name} must be from 0.001 to {LONGEST_TARGET_S}")
+            } else {
+                let share = share.unwrap_or((MOST_RESERVED - sum) / others as f64);
+                shares.insert(name.clone(), (share, target_s.map(Duration::from_secs_f64)));
+                continue;
+            };
+            return Err(fault);
+        }
+        // Decimal shares need not add up exactly.
+        if sum + others as f64 * LEAST_SHARE > MOST_RESERVED + 1e-9 {
+            let rest = if others > 0 { ", with some left for those who name none" } else { "" };
+            return Err(format!(
+                "the shares add up to {sum:.4}; {MOST_RESERVED} is the most{rest}"
+            ));
+        }
+        Ok(shares)
     }
 
     /// Whether a tenant may be called so. Names become parts of keys in the stores.
