@@ -118,7 +118,7 @@ In one run each, with 250 tenants offering 600 jobs a second, the rate at 4,000 
 ## What is left
 
 - A fleet in which a third of the workers keep slowing threefold had 4.4% of its requests asked twice, against an aim of 3%. Most were the backstop's copies of a run's first step.
-  [Holding requests at the leader](crews.md#holding-the-first-step-at-the-leader) did not help. It has [since](four-attacks.md#the-backstops-copies-fed-on-themselves) fallen to 2.2%.
+  [Holding requests at the leader](crews.md#holding-the-first-step-at-the-leader) did not help. It has [since](four-attacks.md#the-backstops-copies-fed-on-themselves) fallen to 2.8%.
 - On a machine so busy that its workers starve, over a fifth of real requests are asked twice.
 - In that backlog, receipts were issued at about 15 a second, and fell thousands behind. The cause is not traced.
 - A visit reads all of a run's wanted requests, not only the changed ones.

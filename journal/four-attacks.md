@@ -31,9 +31,9 @@ Extra requests, when 16 workers become ten times as slow under one tenant's back
 | The three fixes above | 57% | 3.9% |
 | Stretching the allowance's computing | 19% | 3.9% |
 | Stretching all of it, since a light step waits behind a heavy one | 8.9% | 3.9% |
-| While jobs queue, a reliable worker's misses do not cost it its share | 6.9% | 2.8% |
+| While jobs queue, a reliable worker's misses do not cost it its share (chosen) | 6.9% | 2.8% |
 | Open places take a worker from later turns only from eight allowances on | 6.9% | 2.6% |
-| A worker that owes only copies counts as idle for admission (chosen) | 7.3% | 2.2% |
+| A worker that owes only copies counts as idle for admission | 7.3% | 2.2% |
 
 Misses had made the queues uneven. A worker with a large penalty stood idle while requests grew overdue at the others, and was then sent their copies.
 
@@ -43,6 +43,15 @@ Misses had made the queues uneven. A worker with a large penalty stood idle whil
 - Forgiving a worker once it has answered again: 3.8%, since a late answer is itself the latest miss.
 - Stretching the hedging budget's patience too, or counting a request for 0.375 s at admission: no gain.
 
-**What it costs.** In the market's model no scene's rate or latency changed by over 7%. `market-250` fetches 6.4 keys for a job in place of 3.0, probably since a key holder who is busy is no longer given the open place.
+**The last two rows were built, and taken out again.** They passed every test, and the benchmark's scenes count only their second halves. The one sign was that `market-250` fetched 6.4 keys for a job in place of 3.0. Counting its first 100 s, from cold, showed the cost:
+
+| seeds 0 and 1 | median | 99% | hedged |
+|---|---:|---:|---:|
+| With both | 11.3 s, 12.6 s | 60 s, 46 s | 12.2%, 8.1% |
+| With the open places' rule alone | 9.9 s, 7.1 s | 53 s, 38 s | 6.5%, 4.1% |
+| With neither (chosen) | 9.3 s, 6.0 s | 47 s, 32 s | 6.0%, 4.4% |
+| And with no forgiving, and no stalled run overlooked | 8.8 s, 5.7 s | 47 s, 32 s | 6.0%, 4.6% |
+
+On a cold fleet the copies wait for downloads, so counting their workers as idle probably let in more jobs that needed downloads too.
 
 **What is left.** One proven worker who is quick, or has not been timed for 30 s, keeps allowances as they are. So a fleet in which nearly all are too slow still gets many copies, as the bound demands.

@@ -37,7 +37,9 @@ impl Pace {
 
     /// The part of the fleet's speed that goes to the line.
     fn share(&self, speed: f64) -> f64 {
-        let prior = speed * (PACE_PERIOD / 100) as f64;
+        // A backlog has no answers in its first moments, which says nothing of its pace.
+        let period = speed * PACE_PERIOD as f64;
+        let prior = (period / 3.0 - self.promised).max(period / 100.0);
         (self.got + prior) / (self.promised + prior)
     }
 }
