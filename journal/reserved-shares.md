@@ -43,7 +43,7 @@ A worker finishes the MSM that it has begun, so on a full fleet each heavy barri
 ## Expected ends
 
 They are worked out for all live jobs together, at most every half millisecond for each. A job's first estimate is 14 to 23% off at the median, in the benchmark's scenes of lone streams, backlogs and faults.
-With 10,000 live jobs it was over five times off. Those estimates were made before any step had been timed, and later arrivals of light tenants pass a heavy one's backlog. We did not separate the two causes.
+When 1,000 jobs arrived at once on a cold fleet it was over five times off, since a queue with no answers yet had almost no pace. The fleet's nominal speed now stands in for the first seconds, and that scene is 44% off.
 
 ## Stacked batches
 
