@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use crate::records::{Shelf, Shelved};
+use crate::records::{Due, Shelf, Shelved};
 
 /// No shelf goes out of turn while so many are on their way.
 const AT_ONCE: usize = 4;
@@ -44,12 +44,12 @@ pub struct Archiving {
 
 impl Archiving {
     /// The shelf whose turn it is, once the last turn is over. `due` is in the order of turns.
-    pub fn next_in_turn(&mut self, due: impl Iterator<Item = Shelf>) -> Option<Shelf> {
+    pub fn next_in_turn(&mut self, due: impl Iterator<Item = Due>) -> Option<Due> {
         if self.last_turn.as_ref().is_some_and(|it| self.on_their_way.contains(it)) {
             return None;
         }
         let mut due = due.filter(|shelf| self.may_go(shelf));
-        let is_next = |shelf: &Shelf| self.last_turn < Some((&shelf.shelved).into());
+        let is_next = |shelf: &Due| self.last_turn < Some((&shelf.shelved).into());
         let first = due.next()?;
         let shelf = if is_next(&first) { first } else { due.find(is_next).unwrap_or(first) };
         drop(due);
@@ -59,11 +59,11 @@ impl Archiving {
     }
 
     /// The full shelves that there is room for. Receipts come first, since every tenant waits for those.
-    pub fn out_of_turn(&mut self, due: impl Iterator<Item = Shelf>) -> Vec<Shelf> {
+    pub fn out_of_turn(&mut self, due: impl Iterator<Item = Due>) -> Vec<Due> {
         let room =
             if self.has_worked { AT_ONCE.saturating_sub(self.on_their_way.len()) } else { 0 };
-        let is_urgent = |shelf: &Shelf| {
-            shelf.records.len() as u64 >= Shelf::FULL
+        let is_urgent = |shelf: &Due| {
+            shelf.records >= Shelf::FULL
                 && self.may_go(shelf)
                 && !self.failing.contains(&(&shelf.shelved).into())
         };
@@ -89,7 +89,7 @@ impl Archiving {
         self.given_up.push(shelved);
     }
 
-    fn may_go(&self, Shelf { shelved, .. }: &Shelf) -> bool {
+    fn may_go(&self, Due { shelved, .. }: &Due) -> bool {
         !self.given_up.contains(shelved) && !self.on_their_way.contains(&shelved.into())
     }
 }

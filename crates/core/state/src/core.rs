@@ -29,7 +29,7 @@ use crate::{
     ledger::{self, Circuits, Ledger, Limits},
     panics::{Handling, Panic},
     proving::{self, Next, Proving, Rules, Task},
-    records::{Records, Shelf, Shelved, key, put},
+    records::{Due, Records, Shelf, Shelved, key, put},
     setback::Setback,
     time::{MILLISECOND, Time},
 };
@@ -291,12 +291,19 @@ impl Core {
     fn archive(&mut self) {
         let recent = self.ledger.limits().recent_batches;
         let due = || {
-            let feeds = self.proving.verdict_shelf().into_iter().chain(self.proving.shelf(recent));
-            self.ledger.shelves().chain(feeds)
+            let verdicts = self.proving.verdict_shelf();
+            let verdicts = verdicts.map(|it| Due { records: it.records.len(), shelved: it.shelved });
+            self.ledger.due_shelves().chain(verdicts).chain(self.proving.due_receipts(recent))
         };
         let in_turn = self.archiving.next_in_turn(due());
-        for shelf in in_turn.into_iter().chain(self.archiving.out_of_turn(due())) {
-            self.effects.once_durable(Action::Archive(shelf));
+        for Due { shelved, .. } in in_turn.into_iter().chain(self.archiving.out_of_turn(due())) {
+            let records = match &shelved {
+                Shelved::Circuits { tenant, ids } => self.ledger.circuit_records(tenant, ids),
+                Shelved::Batches { tenant, end } => self.ledger.batch_records(tenant, *end),
+                Shelved::Receipts { end } => self.proving.receipt_records(*end),
+                Shelved::Verdicts { .. } => self.proving.verdict_shelf().expect("it is due").records,
+            };
+            self.effects.once_durable(Action::Archive(Shelf { shelved, records }));
         }
         self.route();
     }

@@ -205,12 +205,23 @@ pub enum Shelved {
     Verdicts { page: u64 },
 }
 
+/// A shelf that could go now. Its records are encoded only if it does.
+pub struct Due {
+    /// Which they are.
+    pub shelved: Shelved,
+    /// How many.
+    pub records: usize,
+}
+
 impl Shelf {
-    /// The most batches or receipts that one has.
-    pub const FULL: u64 = 32;
+    /// One with so many records does not wait for its turn.
+    pub const FULL: usize = 32;
+    /// The most batches or receipts that one has. A shelf waits for a tick, a commit and a mark,
+    /// whatever its size.
+    const MOST: u64 = 256;
 
     /// How many of `held` records may go now, if `keep` are to stay.
     pub fn size(held: u64, keep: u64) -> Option<u64> {
-        Some(held.saturating_sub(keep).min(Self::FULL)).filter(|&size| size > 0)
+        Some(held.saturating_sub(keep).min(Self::MOST)).filter(|&size| size > 0)
     }
 }

@@ -4,11 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use shardproof_circuit::Digest;
 use shardproof_protocol::{Id, api::owner_of};
-use shardproof_writes::Write;
+use shardproof_writes::{MAX_WRITES, Write};
 
 use super::Ledger;
 use crate::{
-    records::{Cause, Shelf, Shelved, Stage, encode, key, put},
+    records::{Cause, Due, Shelf, Shelved, Stage, encode, key, put},
     time::{SECOND, Time},
 };
 
@@ -75,31 +75,40 @@ impl Ledger {
 
     /// For each tenant, its circuits that are not archived, or else its oldest published batches if
     /// it has enough of them. So no proof is archived before the record of its key.
-    pub fn shelves(&self) -> impl Iterator<Item = Shelf> {
+    pub fn due_shelves(&self) -> impl Iterator<Item = Due> {
         self.tenants.iter().filter_map(|(name, tenant)| {
             // Archiving reads the keys, and must not hold up the next turn.
             self.check_keys(name).ok()?;
             if !tenant.unarchived_circuits.is_empty() {
                 let ids = Vec::from_iter(tenant.unarchived_circuits.iter().copied());
-                let record = |&id| (key::circuit(name, id), encode(&tenant.circuits[&id]));
-                let records = ids.iter().map(record).collect();
-                return Some(Shelf {
-                    shelved: Shelved::Circuits { tenant: name.clone(), ids },
-                    records,
-                });
+                let records = ids.len();
+                return Some(Due { shelved: Shelved::Circuits { tenant: name.clone(), ids }, records });
             }
             self.tenants.get(owner_of(name)).filter(|it| it.unarchived_circuits.is_empty())?;
             let published = tenant.next_batch - tenant.floor;
             let end = tenant.floor + Shelf::size(published, self.limits.recent_batches)?;
-            let mut records = Vec::new();
-            for (&batch, job) in tenant.jobs.range(..end) {
-                records.push((key::job(name, batch), encode(job)));
-                if let (Some(statement), Some(proof)) = (job.statement, job.proof()) {
-                    records.push((key::statement(name, statement.digest), encode(proof)));
-                }
-            }
-            Some(Shelf { shelved: Shelved::Batches { tenant: name.clone(), end }, records })
+            let jobs = tenant.jobs.range(..end);
+            let records = jobs.map(|(_, job)| 1 + usize::from(job.proof().is_some())).sum();
+            Some(Due { shelved: Shelved::Batches { tenant: name.clone(), end }, records })
         })
+    }
+
+    /// What the archive keeps of the tenant's registrations of these circuits.
+    pub fn circuit_records(&self, name: &str, ids: &[Digest]) -> Vec<(String, Vec<u8>)> {
+        let record = |&id| (key::circuit(name, id), encode(&self.tenants[name].circuits[&id]));
+        ids.iter().map(record).collect()
+    }
+
+    /// The same of its batches below `end`.
+    pub fn batch_records(&self, name: &str, end: u64) -> Vec<(String, Vec<u8>)> {
+        let mut records = Vec::new();
+        for (&batch, job) in self.tenants[name].jobs.range(..end) {
+            records.push((key::job(name, batch), encode(job)));
+            if let (Some(statement), Some(proof)) = (job.statement, job.proof()) {
+                records.push((key::statement(name, statement.digest), encode(proof)));
+            }
+        }
+        records
     }
 
     /// The tenant's registrations of these circuits are in the archive.
@@ -110,10 +119,13 @@ impl Ledger {
     /// The tenant's batches below `end` are in the archive.
     pub fn archived(&mut self, name: &str, end: u64) {
         let tenant = self.tenant(name);
-        let batches = std::mem::replace(&mut tenant.floor, end)..end;
+        let batches = Vec::from_iter(std::mem::replace(&mut tenant.floor, end)..end);
         tenant.jobs = tenant.jobs.split_off(&end);
-        let deletes = batches.map(|batch| Write::Delete(key::job(name, batch)));
-        self.commit(deletes.chain([put(key::floor(name), &end)]).collect());
+        for batches in batches.chunks(MAX_WRITES - 1) {
+            let deletes = batches.iter().map(|&batch| Write::Delete(key::job(name, batch)));
+            let floor = batches[0] + batches.len() as u64;
+            self.commit(deletes.chain([put(key::floor(name), &floor)]).collect());
+        }
         if self.is_final(name, self.next_batch(name)) {
             self.publish(name);
         }

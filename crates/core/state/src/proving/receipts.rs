@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use shardproof_accountable as accountable;
+use shardproof_accountable::{self as accountable, Head};
 use shardproof_protocol::{Address, Id, api::Receipt};
 use shardproof_writes::{MAX_WRITES, Write};
 
@@ -12,12 +12,16 @@ use super::{
     tasks::{Account, Issued, Sign, Work},
 };
 use crate::ledger::Unpaid;
-use crate::records::{FeedHead, Lookup, Shelf, Shelved, Stored, encode, key, put};
+use crate::records::{Due, FeedHead, Journal, Lookup, Shelf, Shelved, Stored, encode, key, put};
 
 /// By how many receipts the archive may lag, before no more are drawn up.
 const ARCHIVE_LAG: u64 = 1024;
-/// So many receipts are being drafted, or wait to be signed. Drafting holds a journal in memory.
-const DRAFTS: usize = 32;
+/// Drafting holds a journal in memory, so the receipts that are being drafted or wait to be signed
+/// have about so many chunks together. Each takes two turns of the core, and in an overloaded core
+/// one turn can end a hundred small runs.
+const DRAFTED_CHUNKS: usize = 8192;
+/// The least and the most that one run counts as.
+const CHUNKS_A_RUN: (usize, usize) = (16, 256);
 
 pub struct Feed {
     history: Id,
@@ -28,9 +32,9 @@ pub struct Feed {
     /// Runs that are over, and wait for their turn.
     due: VecDeque<Id>,
     /// Some of their journals, with the replies, which then need not be read back from the bucket.
-    in_memory: BTreeMap<Id, accountable::Journal>,
-    /// How many runs have left that queue, and have no draft yet.
-    drafting: usize,
+    in_memory: BTreeMap<Id, (accountable::Journal, usize)>,
+    /// The runs that have left that queue and are not being signed yet, each with its [`weight`].
+    drafting: BTreeMap<Id, usize>,
     /// Receipts that lack only their numbers and signatures.
     drafts: Vec<Receipt>,
     is_signing: bool,
@@ -54,7 +58,7 @@ impl Feed {
             recent,
             due: VecDeque::new(),
             in_memory: BTreeMap::new(),
-            drafting: 0,
+            drafting: BTreeMap::new(),
             drafts: Vec::new(),
             is_signing: false,
             behind_pages: Vec::new(),
@@ -66,9 +70,19 @@ impl Feed {
     pub fn put_off(&mut self, work: &Work) {
         match work {
             Work::Sign(_) => self.is_signing = false,
-            _ => self.drafting -= 1,
+            Work::Account(account) => drop(self.drafting.remove(&account.run)),
+            _ => {}
         }
     }
+}
+
+/// The chunks that a run counts as.
+fn weight(journal: &Journal) -> usize {
+    let chunks = journal.readable().find_map(|entry| match &entry.head {
+        Head::Passed { answers, .. } => Some(answers.len()),
+        Head::Rewound { .. } | Head::Piece => None,
+    });
+    chunks.unwrap_or(0).clamp(CHUNKS_A_RUN.0, CHUNKS_A_RUN.1)
 }
 
 impl Proving {
@@ -78,9 +92,9 @@ impl Proving {
         if let (Some(live), Some(stored)) = (self.runs.get(&run), self.journals.get(&run))
             && stored.record.is_proved()
             && live.run.journal().attempt() == 1
-            && self.feed.in_memory.len() < DRAFTS
+            && self.feed.in_memory.values().map(|it| it.1).sum::<usize>() < DRAFTED_CHUNKS
         {
-            self.feed.in_memory.insert(run, live.run.journal().clone());
+            self.feed.in_memory.insert(run, (live.run.journal().clone(), weight(stored)));
         }
     }
 
@@ -99,21 +113,28 @@ impl Proving {
 
     /// A receipt waits for the other tasks of its run, or it might pay a liar.
     fn start_drafts(&mut self) {
-        let free = DRAFTS - self.feed.drafting - self.feed.drafts.len();
-        if free == 0 || self.feed.due.is_empty() {
+        let mut taken: usize = self.feed.drafting.values().sum();
+        if taken >= DRAFTED_CHUNKS || self.feed.due.is_empty() {
             return;
         }
-        let failures = self.failures();
-        let is_ready = |&run: &Id| !self.awaits_tasks(run) && !self.follows(run, &failures);
-        let ready = Vec::from_iter(self.feed.due.iter().copied().filter(is_ready).take(free));
-        self.feed.due.retain(|run| !ready.contains(run));
-        self.feed.drafting += ready.len();
+        let (failures, mut ready) = (self.failures(), Vec::new());
+        for &run in &self.feed.due {
+            if taken >= DRAFTED_CHUNKS {
+                break;
+            }
+            if !self.awaits_tasks(run) && !self.follows(run, &failures) {
+                taken += weight(&self.journals[&run]);
+                ready.push(run);
+            }
+        }
+        self.feed.drafting.extend(ready.iter().map(|&run| (run, weight(&self.journals[&run]))));
+        self.feed.due.retain(|run| !self.feed.drafting.contains_key(run));
         for run in ready {
             for suspect in self.doubted_without_key(run) {
                 self.audits.cleared.entry(run).or_default().untried.insert(suspect);
             }
             let clearance = self.audits.cleared.get(&run).cloned().unwrap_or_default();
-            let in_memory = self.feed.in_memory.remove(&run);
+            let in_memory = self.feed.in_memory.remove(&run).map(|(journal, _)| journal);
             let account =
                 Account { run, journal: self.journals[&run].clone(), in_memory, clearance };
             self.spawn(run, Work::Account(Box::new(account)));
@@ -121,11 +142,12 @@ impl Proving {
     }
 
     pub(super) fn drafted(&mut self, draft: Receipt) {
-        self.feed.drafting -= 1;
+        let (run, weight) = (draft.run, self.feed.drafting.remove(&draft.run));
         if draft.workers.iter().any(|it| self.may_be_an_unread_convict(it.worker)) {
             self.feed.behind_pages.push(draft.run);
         } else if !self.waits_again(&draft) {
             self.feed.drafts.push(draft);
+            self.feed.drafting.extend(weight.map(|weight| (run, weight)));
         }
     }
 
@@ -155,6 +177,7 @@ impl Proving {
             last: recent.values().next_back().cloned(),
             instruments: self.rules.instruments.clone(),
         };
+        sign.drafts.iter().for_each(|draft| _ = self.feed.drafting.remove(&draft.run));
         self.spawn(sign.drafts[0].run, Work::Sign(Box::new(sign)));
     }
 
@@ -233,19 +256,30 @@ impl Proving {
 
     /// The oldest receipts, if `keep` would be left. One that is lost stays where it can be put
     /// back, so once it is mended it may be far older than the rest.
-    pub fn shelf(&self, keep: u64) -> Option<Shelf> {
-        let sound = || self.feed.recent.iter().filter(|(_, receipt)| !receipt.is_lost());
-        let end = sound().next()?.0 + Shelf::size(sound().count() as u64, keep)?;
-        let oldest = sound().take_while(|&(&number, _)| number < end);
-        let records = oldest.map(|(&n, r)| (key::receipt(n), encode(r))).collect();
-        Some(Shelf { shelved: Shelved::Receipts { end }, records })
+    pub fn due_receipts(&self, keep: u64) -> Option<Due> {
+        let size = Shelf::size(self.sound_receipts().count() as u64, keep)?;
+        let end = self.sound_receipts().next()?.0 + size;
+        let records = self.sound_receipts().take_while(|(number, _)| *number < end).count();
+        Some(Due { shelved: Shelved::Receipts { end }, records })
+    }
+
+    /// What the archive keeps of the receipts below `end`.
+    pub fn receipt_records(&self, end: u64) -> Vec<(String, Vec<u8>)> {
+        let oldest = self.sound_receipts().take_while(|(number, _)| *number < end);
+        oldest.map(|(number, receipt)| (key::receipt(number), encode(receipt))).collect()
+    }
+
+    fn sound_receipts(&self) -> impl Iterator<Item = (u64, &Stored)> {
+        let all = self.feed.recent.iter().map(|(&number, receipt)| (number, receipt));
+        all.filter(|(_, receipt)| !receipt.is_lost())
     }
 
     /// The receipts below `end` are in the archive.
     pub fn archived(&mut self, end: u64) {
         let archived = self.feed.recent.extract_if(..end, |_, receipt| !receipt.is_lost());
-        let deletes = archived.map(|(number, _)| Write::Delete(key::receipt(number))).collect();
-        self.emit(Event::Commit(deletes));
+        let deletes = archived.map(|(number, _)| Write::Delete(key::receipt(number)));
+        let deletes = Vec::from_iter(deletes);
+        self.events.extend(deletes.chunks(MAX_WRITES).map(|some| Event::Commit(some.to_vec())));
         self.draw_up_receipts();
     }
 }

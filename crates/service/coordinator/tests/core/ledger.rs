@@ -6,7 +6,7 @@ use shardproof_circuit::{Digest, generate::Kind};
 use shardproof_coordinator::{
     keys::SliceRef,
     ledger::{Event, FinishedUpload, Ledger, Limits, Prior},
-    records::{Cause, Lookup, Statement, Stored, key},
+    records::{Cause, Lookup, Shelved, Statement, Stored, key},
     time::{MILLISECOND, SECOND},
 };
 use shardproof_protocol::{
@@ -320,9 +320,12 @@ fn old_batches_move_to_the_archive_and_are_still_listed() {
     (0..5).for_each(|batch| desk.ledger.skip(TENANT, batch).unwrap());
     desk.events();
     // No proof is archived before the record of its key.
-    assert_eq!(desk.ledger.shelves().next().unwrap().records[0].0, key::circuit(TENANT, CIRCUIT));
+    let due = |desk: &Desk| desk.ledger.due_shelves().next().unwrap().shelved;
+    assert_eq!(due(&desk), Shelved::Circuits { tenant: TENANT.into(), ids: vec![CIRCUIT] });
+    assert_eq!(desk.ledger.circuit_records(TENANT, &[CIRCUIT])[0].0, key::circuit(TENANT, CIRCUIT));
     desk.ledger.circuits_archived(TENANT, &[CIRCUIT]);
-    assert_eq!(desk.ledger.shelves().next().unwrap().records.len(), 3);
+    assert_eq!(due(&desk), Shelved::Batches { tenant: TENANT.into(), end: 3 });
+    assert_eq!(desk.ledger.batch_records(TENANT, 3).len(), 3);
     desk.ledger.archived(TENANT, 3);
     let deleted = (0..3).map(|batch| (key::job(TENANT, batch), false));
     assert!(desk.writes().into_iter().eq(deleted.chain([(key::floor(TENANT), true)])));

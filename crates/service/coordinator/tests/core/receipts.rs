@@ -112,6 +112,21 @@ async fn receipts_are_drafted_side_by_side_and_those_that_are_ready_are_signed_t
     }
 }
 
+/// An overloaded core makes few turns a second, and ends many runs in each.
+#[tokio::test]
+async fn hundreds_of_small_runs_get_their_receipts_in_three_turns_of_the_core() {
+    let (store, cut) = cancelled_jobs(250);
+    let mut core = store.elect(0, &cut).unwrap();
+    for draft in drawing::<250>(&mut core) {
+        run(&mut core, draft).await;
+    }
+    for signed in [1, 250] {
+        let [sign] = drawing(&mut core);
+        run(&mut core, sign).await;
+        assert_eq!(core.proving(|p| p.feed_head().count), signed);
+    }
+}
+
 #[tokio::test]
 async fn the_chain_goes_on_from_its_last_receipt_if_its_head_is_lost() {
     let (mut store, cut) = cancelled_jobs(2);

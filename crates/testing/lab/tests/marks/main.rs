@@ -4,6 +4,7 @@ mod bans;
 mod bucket;
 mod chain;
 mod closed_runs;
+mod distant;
 mod idle;
 mod overlap;
 mod rig;

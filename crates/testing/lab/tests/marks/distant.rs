@@ -1,0 +1,42 @@
+//! The archive, with a bucket that is 80 ms away. Time is virtual.
+
+use std::time::Duration;
+
+use shardproof_coordinator::records::{FeedHead, Stored, key, put};
+use tokio::time::{Instant, sleep};
+
+use crate::bucket::Fate;
+use crate::rig::{Site, TENANT, eventually};
+
+/// As many as stay in the metadata store.
+const RECENT: u64 = 16;
+
+async fn archived(site: &Site, folder: &str) -> u64 {
+    site.bucket.contents().list(&format!("archive/{folder}")).await.unwrap().len() as u64
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_archive_takes_over_two_hundred_receipts_and_one_tenants_batches_a_second() {
+    const EACH: u64 = 1000;
+    let site = Site::new().await;
+    let receipts = (0..EACH).map(|it| put(key::receipt(it), &Stored::Inline(Default::default())));
+    let head = put(key::receipt_count(), &FeedHead { count: EACH, last: None });
+    site.commit(receipts.chain([head]).collect()).await;
+    site.bucket.obey(|_| Fate::Delayed(80));
+    site.lead(async |leader| {
+        let began = Instant::now();
+        let skip = move |batch| leader.call(move |it| it.ledger(|l| l.skip(TENANT, batch)));
+        futures::future::try_join_all((0..EACH).map(skip)).await.unwrap();
+        for folder in ["receipt", "job"] {
+            eventually(async || archived(&site, folder).await == EACH - RECENT).await;
+        }
+        assert!(began.elapsed() < Duration::from_secs(5), "{:?}", began.elapsed());
+        sleep(Duration::from_secs(1)).await;
+    })
+    .await;
+    let term = site.open().await;
+    for folder in ["receipt/", "job/"] {
+        let left = shardproof_store::Term::scan(&*term, folder).await.unwrap();
+        assert_eq!(left.len() as u64, RECENT, "{folder}");
+    }
+}
