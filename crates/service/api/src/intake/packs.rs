@@ -20,8 +20,9 @@ use super::store_error;
 
 /// Writes of packs that are not full. With one, the last slice would wait for two writes.
 const PARTIAL_WRITES: usize = 2;
-/// Slices that trickle in must not take all the writes that a store can do.
-const SPACING: Duration = Duration::from_millis(40);
+/// Slices that trickle in must not take all the writes that a store can do. The last pack does not
+/// wait, but at over 150 ms a client's calls would all be waiting, and hold its last slices back.
+const SPACING: Duration = Duration::from_millis(120);
 
 /// Ends when a pack is durable, or its write has failed.
 pub type Written = Shared<BoxFuture<'static, Result<(), ApiError>>>;

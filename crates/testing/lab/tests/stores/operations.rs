@@ -233,6 +233,33 @@ async fn a_nodes_tables_have_room_that_blocks_cannot_take() {
     eventually("room", async || has_room(fs::metadata(&tables).unwrap())).await;
 }
 
+/// A stock Garage keeps it for ten minutes, and so needs room for all that is written in that time.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_deleted_blob_leaves_the_disks_within_five_minutes_and_its_twin_does_not() {
+    let (_dir, stores) = cluster().await;
+    let (blobs, shared) = (stores.config().open().await.unwrap().1, contents("shared", 90_000));
+    // Equal bytes share a block.
+    blobs.put("dead/twin", shared.clone()).await.unwrap();
+    blobs.put("dead/alone", contents("alone", 100_000)).await.unwrap();
+    let blocks = |size: &str| {
+        let mut find = Command::new("find");
+        find.args(stores.garage.iter().map(|node| node.disk().join("data"))).args(["-size", size]);
+        String::from_utf8(find.output().unwrap().stdout).unwrap().lines().count()
+    };
+    assert!(blocks("100000c") >= 2);
+    blobs.delete("dead/twin").await.unwrap();
+    blobs.put("twin", shared.clone()).await.unwrap();
+    let freed = async {
+        while blocks("100000c") > 0 {
+            // As the collector does, since a node that is behind may bring a blob back.
+            blobs.delete_prefix("dead").await.unwrap();
+            tokio::time::sleep(Duration::from_secs(2)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(300), freed).await.expect("the block is still there");
+    assert_eq!(raw(&blobs, "twin").await, Ok(shared));
+}
+
 /// Its peers fail to read the one block for a while, as on disks that stall.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_node_serves_only_once_it_has_every_block_that_a_peer_has() {
