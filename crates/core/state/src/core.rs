@@ -292,7 +292,8 @@ impl Core {
         let recent = self.ledger.limits().recent_batches;
         let due = || {
             let verdicts = self.proving.verdict_shelf();
-            let verdicts = verdicts.map(|it| Due { records: it.records.len(), shelved: it.shelved });
+            let verdicts =
+                verdicts.map(|it| Due { records: it.records.len(), shelved: it.shelved });
             self.ledger.due_shelves().chain(verdicts).chain(self.proving.due_receipts(recent))
         };
         let in_turn = self.archiving.next_in_turn(due());
@@ -301,7 +302,9 @@ impl Core {
                 Shelved::Circuits { tenant, ids } => self.ledger.circuit_records(tenant, ids),
                 Shelved::Batches { tenant, end } => self.ledger.batch_records(tenant, *end),
                 Shelved::Receipts { end } => self.proving.receipt_records(*end),
-                Shelved::Verdicts { .. } => self.proving.verdict_shelf().expect("it is due").records,
+                Shelved::Verdicts { .. } => {
+                    self.proving.verdict_shelf().expect("it is due").records
+                }
             };
             self.effects.once_durable(Action::Archive(Shelf { shelved, records }));
         }

@@ -82,7 +82,10 @@ impl Ledger {
             if !tenant.unarchived_circuits.is_empty() {
                 let ids = Vec::from_iter(tenant.unarchived_circuits.iter().copied());
                 let records = ids.len();
-                return Some(Due { shelved: Shelved::Circuits { tenant: name.clone(), ids }, records });
+                return Some(Due {
+                    shelved: Shelved::Circuits { tenant: name.clone(), ids },
+                    records,
+                });
             }
             self.tenants.get(owner_of(name)).filter(|it| it.unarchived_circuits.is_empty())?;
             let published = tenant.next_batch - tenant.floor;
