@@ -1,4 +1,4 @@
-//! What a job writes to the bucket. Garage frees a deleted blob only after ten minutes, so all of it takes room.
+//! What a job writes to the bucket. Garage frees a deleted blob only after a minute, so all of it takes room.
 
 use std::time::Duration;
 
