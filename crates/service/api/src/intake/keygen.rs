@@ -167,6 +167,9 @@ async fn until<T: Send + 'static>(
 ) -> Result<Option<T>, ApiError> {
     let brake = Brake::default();
     let pool = brake.pool(threads).map_err(store_error)?;
+    // Running jobs come first. On other systems this would apply to the whole process.
+    #[cfg(target_os = "linux")]
+    pool.spawn_broadcast(|_| _ = rustix::process::nice(5));
     let mut done = pin!(blocking(move || unless_stopped(|| pool.install(work))));
     tokio::select! {
         biased;

@@ -20,9 +20,21 @@ use super::store_error;
 
 /// Writes of packs that are not full. With one, the last slice would wait for two writes.
 const PARTIAL_WRITES: usize = 2;
-/// Slices that trickle in must not take all the writes that a store can do. The last pack does not
-/// wait, but at over 150 ms a client's calls would all be waiting, and hold its last slices back.
-const SPACING: Duration = Duration::from_millis(120);
+/// Slices that trickle in must not take all the writes that a store can do. So their packs go this
+/// far apart for each upload that is filling one. The last pack does not wait.
+const SPACING: Duration = Duration::from_millis(40);
+/// With more, all of a client's calls would be waiting, and would hold its last slices back.
+const MOST_SPACINGS: usize = 3;
+
+/// Each pack that is being filled, in any upload, has a clone of this.
+#[derive(Clone, Default)]
+pub struct Filling(Arc<()>);
+
+impl Filling {
+    fn spacing(&self) -> Duration {
+        SPACING * (Arc::strong_count(&self.0) - 1).clamp(1, MOST_SPACINGS) as u32
+    }
+}
 
 /// Ends when a pack is durable, or its write has failed.
 pub type Written = Shared<BoxFuture<'static, Result<(), ApiError>>>;
@@ -59,12 +71,14 @@ impl Packer {
         self: &Arc<Self>,
         slice: Slice,
         memory: OwnedSemaphorePermit,
+        filling: &Filling,
         write: impl FnOnce(Vec<Slice>) -> F + Send + 'static,
     ) -> Written {
         let mut open = self.open.lock().expect("no holder panics");
         let pack = open.get_or_insert_with(|| {
             let (packer, contents) = (self.clone(), Arc::<Contents>::default());
-            let task = tokio::spawn(packer.write_when_due(contents.clone(), write));
+            let task =
+                tokio::spawn(packer.write_when_due(contents.clone(), filling.clone(), write));
             let written = task.map(|ended| ended.map_err(store_error).flatten());
             Open { contents, bytes: 0, written: written.boxed().shared() }
         });
@@ -88,6 +102,7 @@ impl Packer {
     async fn write_when_due<F: Future<Output = Result<(), ApiError>>>(
         self: Arc<Self>,
         contents: Arc<Contents>,
+        filling: Filling,
         write: impl FnOnce(Vec<Slice>) -> F,
     ) -> Result<(), ApiError> {
         let next_partial = || self.next_partial.lock().expect("no holder panics");
@@ -95,11 +110,12 @@ impl Packer {
             let turn = self.partial_writes.acquire().await;
             let due = *next_partial();
             sleep_until(due).await;
-            *next_partial() = Instant::now() + SPACING;
+            *next_partial() = Instant::now() + filling.spacing();
             turn.ok()
         };
         let _turn =
             tokio::select! { biased; () = contents.full.notified() => None, turn = turn => turn };
+        drop(filling);
         let is_this = |open: &mut Open| Arc::ptr_eq(&open.contents, &contents);
         self.open.lock().expect("no holder panics").take_if(is_this);
         let taken = std::mem::take(&mut *contents.slices.lock().expect("no holder panics"));
@@ -134,4 +150,42 @@ pub fn places(pack: &Pack) -> impl Iterator<Item = (SliceName, SliceRef)> {
         *end = offset + bytes;
         Some((name, SliceRef { digest, bytes, pack: pack.digest, offset }))
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+    use futures::future::join_all;
+
+    use super::*;
+
+    /// How many packs each of so many uploads writes, if their slices trickle in for two seconds.
+    async fn packs_of_each(uploads: usize) -> usize {
+        let (filling, packs) = (Filling::default(), Arc::new(AtomicUsize::new(0)));
+        let memory = Arc::new(Semaphore::new(Semaphore::MAX_PERMITS));
+        let upload = async |_| {
+            let (packer, mut written) = (Packer::new(), Vec::new());
+            for chunk in 0..200 {
+                let slice =
+                    Slice { name: SliceName::of(chunk, 0, b"slice"), bytes: "slice".into() };
+                let (room, packs) = (memory.clone().acquire_owned().await.unwrap(), packs.clone());
+                let write = async move |_| Ok(_ = packs.fetch_add(1, Relaxed));
+                written.push(packer.add(slice, room, &filling, write));
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+            packer.finish();
+            let finished = Instant::now();
+            join_all(written).await;
+            assert_eq!(finished.elapsed(), Duration::ZERO, "the last pack has waited");
+        };
+        join_all((0..uploads).map(upload)).await;
+        packs.load(Relaxed) / uploads
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_lone_upload_hands_its_slices_on_promptly_and_many_write_few_packs() {
+        let (lone, many) = (packs_of_each(1).await, packs_of_each(12).await);
+        assert!(lone >= 45 && many <= 25, "{lone} and {many}");
+    }
 }

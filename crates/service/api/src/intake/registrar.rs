@@ -425,13 +425,18 @@ impl Registrar {
         let headway = progress.1.clone();
         let cut = move || {
             let put = |blob: &str, bytes: &[u8]| {
-                let (blobs, bytes) = (registrar.node.blobs(), Bytes::copy_from_slice(bytes));
+                let (blobs, bytes) =
+                    (registrar.node.blobs().clone(), Bytes::copy_from_slice(bytes));
                 registrar.node.leader().map_err(io::Error::other)?;
-                let stored = match earlier {
-                    Some(_) => runtime.block_on(blobs.ensure(blob, bytes)),
-                    None => runtime.block_on(blobs.put(blob, bytes)),
-                };
-                stored.map_err(io::Error::other)
+                let blob = blob.to_owned();
+                // In a task, or a thread that the store starts would inherit this one's low priority.
+                let stored = runtime.spawn(async move {
+                    match earlier {
+                        Some(_) => blobs.ensure(&blob, bytes).await,
+                        None => blobs.put(&blob, bytes).await,
+                    }
+                });
+                runtime.block_on(stored)?.map_err(io::Error::other)
             };
             let key =
                 registrar.cut(&order, &setup, &circuit, [log_slots, log_chunk], &progress, put)?;

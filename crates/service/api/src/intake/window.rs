@@ -11,6 +11,8 @@ use std::time::Duration;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
+use super::packs::Filling;
+
 /// As it begins. It grows beyond this only while it is full, since each write that is under way
 /// when the store stalls is repeated at every node.
 const USUAL: usize = 8;
@@ -21,6 +23,8 @@ const SLOW: Duration = Duration::from_secs(2);
 pub struct Window {
     places: Semaphore,
     state: Mutex<State>,
+    /// The packs that will come next.
+    pub(super) filling: Filling,
 }
 
 struct State {
@@ -32,7 +36,7 @@ struct State {
 impl Default for Window {
     fn default() -> Self {
         let state = Mutex::new(State { width: USUAL, places: USUAL });
-        Self { places: Semaphore::new(USUAL), state }
+        Self { places: Semaphore::new(USUAL), state, filling: Filling::default() }
     }
 }
 

@@ -1,8 +1,10 @@
-//! The archive, with a bucket that is 80 ms away. Time is virtual.
+//! The archive and the collector, with a bucket that is 80 ms away. Time is virtual.
 
 use std::time::Duration;
 
+use shardproof_coordinator::keys::{JOURNALS, journal};
 use shardproof_coordinator::records::{FeedHead, Stored, key, put};
+use shardproof_protocol::Id;
 use tokio::time::{Instant, sleep};
 
 use crate::bucket::Fate;
@@ -39,4 +41,20 @@ async fn the_archive_takes_over_two_hundred_receipts_and_one_tenants_batches_a_s
         let left = shardproof_store::Term::scan(&*term, folder).await.unwrap();
         assert_eq!(left.len() as u64, RECENT, "{folder}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_collector_deletes_over_thirty_journals_a_second() {
+    let site = Site::new().await;
+    site.lead(async |_| {
+        let blobs = site.bucket.contents();
+        for run in 0..600u128 {
+            let body = format!("{}/body", journal(Id(run.to_be_bytes())));
+            blobs.put(&body, "replies".into()).await.unwrap();
+        }
+        site.bucket.obey(|_| Fate::Delayed(80));
+        sleep(Duration::from_secs(20)).await;
+        assert_eq!(blobs.list(JOURNALS).await.unwrap().len(), 0);
+    })
+    .await;
 }
