@@ -47,7 +47,17 @@ Two more changes were tried on the new Garage, in the same rounds:
 | Packs that are not full go 120 ms apart, and not 40 | 96, 52, 61 | 4.3, 4.3, 4.2 |
 | That, and marks overlap up to 2 MB, and not 256 KB | 125, 58, 67 | 4.5, 4.0, 4.1 |
 
-The times are within the noise. We kept the first, since an upload of two seconds now makes at most 17 such packs where it could make 50. The second is one constant, `QUICK_BYTES`, and stays as it was.
+The times are within the noise. The second is one constant, `QUICK_BYTES`, and stays as it was.
+The first cost a lone job about 60 ms in the simulator, since its chunks began later, and a timed test failed. So packs now go 40 ms apart for each upload that is filling one, up to 120 ms.
+A lone upload is as before, and each of twelve that trickle in for two seconds writes at most 25 packs where it wrote 50.
+
+## Listings
+
+An independent test found that 48 tiny jobs in flight gave 35 proofs a second at first, and 20 after 4,000 jobs. Garage keeps a deleted blob's row for a day, and a listing walked on past its prefix until it had 1,000 live rows.
+The collector lists each folder that it deletes, so each listing read most of the day's deletions. The patch now looks at the next 64 rows first, deleted or not, and stops if the prefix ends among them.
+
+On one node with 10,000 deleted rows, listing a folder of three blobs took 9.6 ms of CPU before, and 0.2 ms after. This came after the measurements above, and we did not repeat that test with it.
+The collector's two listings of all folders, every three seconds, still read every deleted row in them.
 
 ## What we did not build
 

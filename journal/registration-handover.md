@@ -19,4 +19,7 @@ Each term begins with one listing of that folder, and takes over what it finds. 
 
 **Cost.** The bucket holds the file until the keys are made, outside the tenant's storage quota, though never more than that quota. Key generation starts again from the first chunk.
 
+**Beside running jobs.** Keys are made on as many threads as the coordinator has cores, which left combining and blame half of each. On Linux those threads now run at `nice` 5, as calculators do, so other work gets three quarters of a core that both want.
+The gain was not measured: the runs that were to compare the two priorities passed their time limit.
+
 **Tests.** `the_next_leader_finishes_a_registration_with_the_cut_that_was_asked_for` and the next, in `api/registrations.rs`.

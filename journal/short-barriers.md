@@ -39,6 +39,8 @@ With a false opening the slowest full-size job went from 4.94 to 4.58 s. That is
 
 ## What is left
 
+The limit turned out to be [in Garage](garage-transactions.md), and the wait is now about 60 ms. [Fewer barriers](fewer-barriers.md) lost. This is how it looked before:
+
 Such a job makes about 17 PUTs of 6 MB together: five for its upload, three for replies (2.4 MB), five for the archive and three marks. Garage makes several synced writes for each object over 3 KB, and more to delete it.
 We think that the waits are now mostly its queue, so fewer objects and bytes should gain more than another order of writes. Not built:
 

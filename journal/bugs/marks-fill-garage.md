@@ -30,4 +30,7 @@ The change also moved the simulator's draws, so that `one_liar_at_most_doubles_a
 **What is left.** A tiny job still takes about 100 KB of blocks, and 24 KB in Garage's tables. So 20 such jobs a second need 1.2 GB for blocks that are already deleted, and a longer run of this check would fill its disks. `docs/stores.md` says how to size them.
 Not built: runs could share one blob for their replies, which saves PUTs but no bytes, and needs the collector to count references. Leaving replies out of marks altogether would lose them with the metadata store.
 
+**Fixed since.** [Our Garage](../garage-transactions.md) frees a block 70 s after its blob is deleted, where it took 610. So those 20 jobs a second need about 150 MB for deleted blocks. Garage still keeps each deleted blob's rows for a day.
+`a_deleted_blob_leaves_the_disks_within_five_minutes_and_its_twin_does_not`, in the lab's `stores` tests, holds the delay. We did not run the long check again.
+
 **Tests.** `marks/weight.rs` in the lab counts each job's objects and bytes in virtual time. Without its pack, a job wrote 225 KB in 5.1 PUTs, and now writes 87 KB in 6.3. Two of those register its tenant's circuit.

@@ -27,5 +27,20 @@ The three changes were not measured apart, nor with a distant bucket.
 
 **What is left.** One series is archived at no more than 320 records a second. A tenant whose own batches are 1,100 ahead of the archive still waits. Audits run one at a time.
 
+## With an overloaded core, or a distant bucket
+
+With 250 tenants overloading the leader, receipts ran at 15 a second against 80 proofs. Three limits were counted in turns and not in time, and an overloaded core makes few turns a second. We found them by reading, and did not repeat that run.
+
+| limit | before | now |
+|---|---|---|
+| Receipts that are being drafted, each for two or three turns | 32 | 8,192 chunks together: 512 small runs, and still 32 large ones |
+| A shelf, which waits for a tick, a commit and a mark | 32 batches or receipts, written 16 records at a time | 256, and 64 at a time. The commit that deletes them is split. |
+| Folders that the collector deletes at once, each in two round trips | one | eight, for each of eight tenants |
+
+By arithmetic, a bucket 80 ms away allowed about 40 receipts and six folders a second. In virtual time the archive now takes over 200 receipts and 200 of one tenant's batches a second, and the collector over 30 journals (`marks/distant.rs` in the lab).
+The core also encoded every tenant's shelf twice at each tick, to send a few. It now encodes only those.
+
+Audits still run one at a time, and read each sample's slice in turn. So a distant bucket adds its round trip to each sample.
+
 **Tests.** In `crates/service/coordinator/tests/core`: `receipts_and_a_busy_tenant_are_archived_promptly_among_many_tenants` and its neighbours in `receipts.rs`,
 and `the_first_unpublished_batch_is_let_in_however_far_the_receipts_of_proofs_lag` in `quota.rs`.
