@@ -1,0 +1,42 @@
+# An independent review of the market
+
+The reviewer wrote none of this code, and compared `Market.sol`, `judge`, `market` and the owner's calls at 15ad5f0c with [staking.md](../docs/staking.md).
+It was a few minutes of reading. No finding was reproduced, and no test was run.
+
+It found no way to slash a worker against a standing objection, to pay twice from sound books, or to move a stake through pay.
+
+## Findings
+
+| | severity | finding | state |
+|---|---|---|---|
+| 1 | medium | Rebuilt books can leave an honest worker's pay unfunded. | open |
+| 2 | medium | Colluding judges can keep an honest judge from objecting in time. | open |
+| 3 | low | A judge that cannot object may not say so. | open |
+| 4 | low | An honest judge's objection can free a liar who is leaving. | open |
+
+### 1. Rebuilt books
+
+The market funds the sum of its leaves. Books that are rebuilt after a cut in price, or after a restore that lost receipts, may give worker A 60 where it has collected 100.
+When B then earns 40, the sum is 100 again, and no funds are added. The contract has none left, so B's `collect` reverts, and later posts stay 40 short. The sum should take the greater of each worker's leaf and what it has been paid.
+
+### 2. One objection a block
+
+A judge waits for each objection to be mined, and takes the earliest accusation first. With blocks of 12 s that is 14,400 in two days.
+Three judges can stake and accuse more keys of their own than that, at 216,000 gas each, and then accuse honest workers. With the market's help they lose no stake. Each key also costs the honest judge 31,000 gas. One call should object for many workers.
+
+### 3. Silence
+
+The warning about a judge's ether needs a balance of exactly zero, which paying for gas does not leave. Nor does a judge compare its node's latest block with the clock, so behind a stuck node it sees no accusation.
+
+### 4. A slow judge
+
+A judge objects until it has replayed the bundle, and a stake with an objection can be withdrawn once it is free. This needs a judge that still lacks the bundle at the end of the unbonding, six days after the worker's last ticket.
+
+## The tests of faults
+
+Each test in `staking/faults.rs` reverts the chain and then waits for a state that needs a new transaction, so the reorganizations are real.
+
+- Lost books, a restore and a change of price are never combined, which is why finding 1 does not show.
+- "Two votes are no quorum" is checked after the judges log `voted`, which is before they send. So it can pass with no vote delivered. The unit test of the ballots covers that rule.
+
+The review did not examine the options of the commands, the demo, or the contract's own tests.
