@@ -94,7 +94,7 @@ contract Market {
         emit Changed(worker);
     }
 
-    function leave(address worker) external {
+    function unbond(address worker) external {
         Worker storage w = workers[worker];
         require(msg.sender == w.owner, "only the owner may leave");
         require(w.stake == Stake.Held && w.freeAt == 0, "it has left already");

@@ -40,6 +40,8 @@ A market's token can revoke any ticket, so with it one judge could have stopped 
 - **Votes are not stored.** Judges send them until the contract shows the accusation.
 - **The books are one redb file:** the runs that were counted, a place in each feed, and each worker's sum. Counting every receipt again at each start would need no file, but a restore loses receipts that were paid, and a new price would change the past.
 
+With 1,000 stakes, read in three pages each second, the market held 38 MB, and gave 1,000 tickets in 1.1 s to 50 callers at once. That was one run on a busy machine.
+
 ## What failed
 
 - `stake status` believed the market about what was posted. Just after a reorganization it showed pay that `collect` could not get. The test of reorganizations found that. Both commands now ask the contract whether the path leads to one of its roots.

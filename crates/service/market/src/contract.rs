@@ -37,7 +37,7 @@ pub mod calls {
         function isRoot(bytes32 root) view returns (bool);
         function paid(address worker) view returns (uint256);
         function stake(address worker, bytes consent) payable;
-        function leave(address worker);
+        function unbond(address worker);
         function withdraw(address worker);
         function accuse(address worker, bytes32 request, bytes32 lie, bytes signature, bytes32 truth, bytes votes);
         function object(address worker, bool objects);

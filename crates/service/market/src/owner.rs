@@ -65,7 +65,7 @@ pub async fn leave(contract: &Contract, wallet: &Wallet, worker: Address) -> Res
     let known = staked(contract, worker).await?;
     ensure!(known.standing() != Standing::Slashed, "the stake of {worker} was slashed");
     if known.freeAt == 0 {
-        wallet.send(contract, calls::leaveCall { worker: worker.0.into() }, U256::ZERO).await?;
+        wallet.send(contract, calls::unbondCall { worker: worker.0.into() }, U256::ZERO).await?;
     }
     Ok(contract.worker(worker).await?.freeAt)
 }

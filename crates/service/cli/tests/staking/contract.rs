@@ -161,11 +161,11 @@ async fn a_liar_is_slashed_by_a_true_quorum_alone_and_cannot_outrun_it() {
     }
     assert_refused(court.anybody(slashCall { worker }).await, "no accusation stands");
     assert_refused(court.object(0, &liar, true).await, "no accusation is open");
-    assert_refused(court.anybody(leaveCall { worker }).await, "only the owner");
+    assert_refused(court.anybody(unbondCall { worker }).await, "only the owner");
     assert_refused(court.anybody(withdrawCall { worker }).await, "not free yet");
-    court.send(&court.owner, leaveCall { worker }).await.unwrap();
+    court.send(&court.owner, unbondCall { worker }).await.unwrap();
     assert_eq!(court.standing(&liar).await, Standing::Leaving);
-    assert_refused(court.send(&court.owner, leaveCall { worker }).await, "left already");
+    assert_refused(court.send(&court.owner, unbondCall { worker }).await, "left already");
 
     court.pass(6 * DAY).await;
     assert_refused(court.anybody(withdrawCall { worker }).await, "not free yet");
@@ -213,7 +213,7 @@ async fn one_objection_outlasts_all_that_four_judges_can_do() {
 
     let late = court.staked().await;
     for key in [&honest, &late] {
-        court.send(&court.owner, leaveCall { worker: key.address().0.into() }).await.unwrap();
+        court.send(&court.owner, unbondCall { worker: key.address().0.into() }).await.unwrap();
     }
     court.pass(7 * DAY).await;
     assert_refused(
