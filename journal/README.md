@@ -76,10 +76,14 @@ are not kept up to date with the code; [`docs/`](../docs) is. Several cite `scri
 | [receipt-chain](receipt-chain.md) | How does a market miss no payment, and make none twice, after a restore that the service cannot see? |
 | [relay](relay.md) | How do proofs reach a chain through drops, reorganizations and crashes, with no state kept? |
 | [registry](registry.md) | How does one relay serve any rollup's contract? |
+| [spans](spans.md) | Who keeps the witnesses of a span, what does it cost in gas, and why are witnesses not linked? |
+| [staking](staking.md) | How does a contract slash a lie that it cannot replay, and pay by receipts? |
 | [clients](clients.md) | How much of a client can be generated from the OpenAPI document? |
 | [calculators](calculators.md) | How is a witness calculated from a batch's inputs, by code that may be hostile? |
 | [calculators-on-the-fleet](calculators-on-the-fleet.md) | How do workers calculate witnesses, when the tenant chooses the code that they run? |
 | [short-barriers](short-barriers.md) | What does a barrier wait for, and which writes can go side by side? |
+| [garage-transactions](garage-transactions.md) | What limited Garage, and why do runs share no objects? |
+| [fewer-barriers](fewer-barriers.md) | Why were eight barriers slower than nine? |
 | [idle-cost](idle-cost.md) | What does an idle service ask of S3? |
 | [s3-backoff](s3-backoff.md) | What happens when S3 says to slow down? |
 | [inputs-from-standbys](inputs-from-standbys.md) | How do keys reach workers from an ordinary S3 without crossing the leader's link? |
@@ -90,6 +94,10 @@ are not kept up to date with the code; [`docs/`](../docs) is. Several cite `scri
 | [crews](crews.md) | Should a job under load keep to a small crew of workers? |
 | [cells](cells.md) | How do several leaders share one fleet? |
 | [around-cells](around-cells.md) | How do feeds, backups and checks cover every cell? |
+| [lending](lending.md) | How do workers go where the work is? |
+| [four-attacks](four-attacks.md) | How were a review's attacks on the scheduler closed? |
+| [reserved-shares](reserved-shares.md) | How is a tenant promised a share and a time, while nobody starves? |
+| [following-demand](following-demand.md) | How many cores should the service want, and how is no busy worker stopped? |
 | [strict-calls](strict-calls.md) | How are unknown parameters, other versions and mistyped key paths refused? |
 
 ## Testing and measuring
@@ -116,6 +124,7 @@ are not kept up to date with the code; [`docs/`](../docs) is. Several cite `scri
 | [suite-time](suite-time.md) | Where does the time of the tests and of the edit loop go? |
 | [undoing-the-stores-fixes](undoing-the-stores-fixes.md) | Do the tests of the stores' fixes fail without them? |
 | [against-80150ee](against-80150ee.md) | What has the service gained since 80150ee? |
+| [the-target](the-target.md) | What stops 64 rollups from sharing 1,000 workers? |
 | [promise-runs](promise-runs.md) | What did each run of the check of the promises find? |
 | [reviews](reviews.md) | What did each independent review up to 80150ee find, and what became of it? |
 | [review-known-bugs](review-known-bugs.md) | What did an independent review find in the fixes since 80150ee, and in the tests that changed? |
