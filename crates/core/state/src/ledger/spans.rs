@@ -57,9 +57,10 @@ impl Ledger {
             return;
         }
         if tenant.spanning.mode == SpanMode::Off {
-            // No batch is in two spans.
-            let from = from.unwrap_or(tenant.next_batch);
-            tenant.spanning.next_batch = tenant.spanning.next_batch.max(from);
+            // No batch is in two spans, but an earlier `from` may be taken back.
+            let SpanningRecord { next_batch, plan, .. } = &mut tenant.spanning;
+            let least = plan.as_ref().map_or(0, |plan| (plan.range().last + 1).min(*next_batch));
+            *next_batch = from.unwrap_or(tenant.next_batch).max(least);
         }
         tenant.spanning.mode = mode;
         self.record_spanning(name);
@@ -190,5 +191,30 @@ impl Ledger {
     fn record_spanning(&mut self, name: &str) {
         self.commit(vec![put(SpanningRecord::key(name), &self.tenants[name].spanning)]);
         self.events.push_back(Event::Changed(name.into()));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shardproof_circuit::Digest;
+
+    use super::*;
+    use crate::ledger::Limits;
+
+    #[test]
+    fn a_wrong_start_can_be_taken_back_as_far_as_the_last_span() {
+        let mut ledger =
+            Ledger::recover(0, Limits::default(), [0; 32], Default::default(), Default::default());
+        let start_at = |ledger: &mut Ledger, from| {
+            ledger.set_spans("eve", SpanSettings { mode: SpanMode::Off, from: None });
+            ledger.set_spans("eve", SpanSettings { mode: SpanMode::Both, from: Some(from) });
+            ledger.spanning("eve").next_batch
+        };
+        assert_eq!([100_000, 0].map(|from| start_at(&mut ledger, from)), [100_000, 0]);
+        let statement = Statement::new(Digest::default(), 2, &[]);
+        let plan = SpanPlan { span: 0, statement, first: 0, batches: vec![statement.digest; 2] };
+        ledger.tenant("eve").spanning.plan = Some(plan.clone());
+        ledger.pass("eve", &plan);
+        assert_eq!([100_000, 3, 0].map(|from| start_at(&mut ledger, from)), [100_000, 3, 2]);
     }
 }
