@@ -14,6 +14,7 @@ What is new is small: who is in which cell, and what cells must tell each other.
 | **Notices** | Each leader posts, beside its lease, only what a mark already holds. Every coordinator reads all cells five times a second, so a standby is ready when it is elected. A notice outlasts its leader, and the simulator needed two more calls. |
 
 The price is delay. A tenant's first call takes two marks and two reads, and took about 0.7 s on a busy machine. etcd gets about 20 reads a second for each cell and coordinator, which is 320 with four of each. Beyond about a dozen of each, those should become watches.
+A service of one cell posts nothing, so its coordinators look only every three seconds. The leader that adds a second cell knows of it at once.
 
 Bans are not copied into records. The convicting cell's notice has them all, and a second durable copy would undo the archiving that keeps verdicts out of etcd. Revocations are copied, since they are acknowledged.
 
@@ -32,7 +33,7 @@ A cell is founded first and listed afterwards, under its deployment's id. That i
 The worker tells every gateway which cell it seeks, on the connection that is already waiting. So a failover still needs no handshake. A move is an invitation: the old session lasts until the new cell's welcome.
 Dismissing the worker would have been simpler, but one that cannot reach the other coordinator would then idle for ten seconds, return, and be sent again.
 
-Leaders compute the same plan from the same musters. For now it evens out the counts, and feeds a starved cell. Lending by demand needs other shares in `plan`, and a pass in the invitation that carries the worker's standing. That pass would also stop a modified worker from choosing its cell.
+Leaders compute the same plan from the same musters. At first it only evened out the counts, and fed a starved cell. [Lending](lending.md) came later.
 
 ## Leadership
 
@@ -65,6 +66,7 @@ The slowest job from the ninth second on took 5.9, 3.0 and 3.3 s in its cell, an
 - Seed 37 with three cells never ended. All four tenants had come before the second cell, so eleven clients repeated their calls at one cell, eight times a second each, without waiting. The slowest simulated store takes about 150 writes a second, and we reckon that they asked for 176, so uploads expired in the queue.
   No seed with one cell has more than eight clients. With more, each now repeats half as often.
 - Seed 1000000000039 never got its second cell. The founder's term in cell 0 ended just as it won the new cell's election, and a simulated lease ran out only with its process. In etcd it runs out two seconds after the last pulse, and now it does in the simulator too.
+- Seeds 21847663 and 285671871 with four cells ended likewise, at 7e568a24. By our reading, the founder's term ended when the news of its election was on its way already, and that simulated lease never ran out. Now it does.
 - An independent review found four faults by reading. The search after a restore stopped at the first lost cell, and so dropped an intact one behind it. It ran at every later term too, where the stores of a cell that was not yet added could hold it up.
   A feed that named no cell did not wait for it. And a new leader posted no bans until it had read cell 0. All four are fixed.
 - The independent check of the promises put both stores and every coordinator's disk back (seed 500942, three cells). After the outage all workers took the first welcome, from cell 0, and stopped it. Nobody showed a mark to cells 1 and 2, which served old state for 8 s.

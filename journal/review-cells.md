@@ -39,5 +39,7 @@ The pages are mended where they failed:
 ## What is left
 
 - Calls that gather from all cells still pass through the leader of cell 0, and fail as `unavailable` in a partition: `evidence fetch`, and the list of workers and the overview with no cell. With `?cell=N` at that cell's leader, each is answered.
-- With one cell, each coordinator now reads a notice from etcd five times a second, even when idle. Its cost was not measured.
 - Nothing here ran under load, or with a worker that is modified to join several cells.
+
+Two more things were left, and are mended since. With one cell, each coordinator read a notice from etcd five times a second. It now does so every three seconds.
+And a worker's claim for a run of a cell that was given up never stood, since the new stores signed their `closed` note as another deployment. Notes now name the id under which cell 0 lists the cell, which stays.
