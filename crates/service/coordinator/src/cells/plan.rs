@@ -69,12 +69,11 @@ pub(super) fn plan(own: usize, musters: &[Option<Muster>], had_a_turn: bool) -> 
 
     // One that has left may be in its new cell's muster or not. It is counted only against more moves.
     let mut counts = [0, 1].map(|kind| Vec::from_iter(led.iter().map(|it| it.movable[kind])));
-    let (mut landing, mut is_fed) = ([0, 1].map(|_| vec![0; led.len()]), vec![false; led.len()]);
+    let mut landing = [0, 1].map(|_| vec![0; led.len()]);
     for pass in led.iter().flat_map(|it| &it.passes) {
         let Some(to) = place(pass.to) else { continue };
         let books = if pass.has_left { &mut landing } else { &mut counts };
         books[usize::from(pass.age.is_some())][to] += 1;
-        is_fed[to] |= !pass.has_left;
     }
     let totals = counts.each_ref().map(|all| f64::from(all.iter().sum::<u32>()));
     let demands = Vec::from_iter(led.iter().map(|it| it.demand));
@@ -106,7 +105,7 @@ pub(super) fn plan(own: usize, musters: &[Option<Muster>], had_a_turn: bool) -> 
                 break;
             };
             (counts[rich], movable[rich]) = (counts[rich] - 1, movable[rich] - 1);
-            (counts[poor], left[rich], is_fed[poor]) = (counts[poor] + 1, left[rich] - 1, true);
+            (counts[poor], left[rich]) = (counts[poor] + 1, left[rich] - 1);
             plan.lent[kind].extend((rich == us).then_some(cells[poor]));
         }
     }
@@ -116,9 +115,10 @@ pub(super) fn plan(own: usize, musters: &[Option<Muster>], had_a_turn: bool) -> 
         Need::Idle => 0,
         _ => ((plan.share / 2.0) as u32).max(u32::from(!had_a_turn)),
     };
-    // In a ring, so that a single worker comes to every cell in turn.
+    // Whatever is lent may be long in coming, or may not mean to come at all. So it counts for nothing
+    // here. In a ring, so that a single worker comes to every cell in turn.
     let ring = (1..led.len()).map(|step| (us + step) % led.len());
-    let hungry = ring.filter(|&at| led[at].need == Need::Starved && !is_fed[at]);
+    let hungry = ring.filter(|&at| led[at].need == Need::Starved);
     plan.fed = hungry.take(left[us].saturating_sub(kept) as usize).map(|at| cells[at]).collect();
     plan
 }
@@ -163,6 +163,13 @@ mod tests {
     #[test]
     fn a_cell_whose_workers_get_nowhere_is_sent_others() {
         assert_eq!(plans(&[(4, Starved), (4, Busy)], false), [vec![], vec![0]]);
+    }
+
+    #[test]
+    fn a_crowd_that_is_always_on_its_way_keeps_no_starved_cell_waiting() {
+        let pass = Pass { worker: Address::default(), to: 1, age: None, has_left: false };
+        let lender = muster(90, 1, Busy, 1.0).map(|it| Muster { passes: vec![pass], ..it });
+        assert_eq!(plan(0, &[lender, muster(0, 0, Starved, 1.0)], true).fed, [1]);
     }
 
     #[test]

@@ -123,7 +123,7 @@ impl Travel {
         }
     }
 
-    /// Begins a move. Unless it `is_urgent`, the worker first finishes its chunks.
+    /// Begins a move. If it `is_urgent`, the worker is invited at once, and works here until it goes.
     pub fn send(&mut self, Spare { address, age, is_idle, .. }: Spare, to: u32, is_urgent: bool) {
         if self.sent.len() + self.left.len() >= MOST_PASSES {
             return;
@@ -131,7 +131,7 @@ impl Travel {
         let stage = if is_urgent || is_idle { Stage::Invited } else { Stage::Draining };
         let pass = Pass { worker: address, to, age, has_left: false };
         self.sent.insert(address, (pass, stage, Instant::now()));
-        self.steps.push(Step::Drain(address));
+        self.steps.extend((!is_urgent).then_some(Step::Drain(address)));
         self.steps.extend((stage == Stage::Invited).then_some(Step::Invite(address, to)));
     }
 
