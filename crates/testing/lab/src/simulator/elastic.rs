@@ -27,6 +27,8 @@ const WARMUP: Time = 240 * SECOND;
 /// A job is looked at so often, which is also how late its end may be seen.
 const POLL: Time = 250 * MILLISECOND;
 const UPLOAD: Time = 500 * MILLISECOND;
+/// The number of the tenant that sends a backlog.
+const PATIENT: usize = TENANTS.len() - 1;
 
 /// The load, and the provider.
 #[derive(Clone, Debug, clap::Args)]
@@ -40,7 +42,7 @@ pub struct Tide {
     /// Seconds that are measured.
     #[arg(long, default_value_t = 900)]
     pub seconds: u64,
-    /// The mean time between two jobs at the lowest load. Half are from one of eight tenants.
+    /// The mean time between two jobs at the lowest load. Half are from one of seven tenants.
     #[arg(long, default_value_t = 5000)]
     pub gap_ms: u64,
     /// The highest load, in multiples of the lowest.
@@ -58,6 +60,12 @@ pub struct Tide {
     /// The ceiling, in machines of two cores.
     #[arg(long, default_value_t = 256)]
     pub max_machines: usize,
+    /// Gives each of them this target in seconds, and a tenth of the fleet.
+    #[arg(long)]
+    pub target: Option<u64>,
+    /// As the measured seconds begin, an eighth tenant sends so many jobs. They are timed apart.
+    #[arg(long, default_value_t = 0)]
+    pub backlog: u64,
     /// At this second half of the machines die, and ten seconds later the leader.
     #[arg(long)]
     pub outage_at: Option<u64>,
@@ -86,6 +94,8 @@ pub struct Bill {
     pub jobs: usize,
     /// From the first byte to publication: the median, the 99th percentile and the slowest.
     pub job_s: [f64; 3],
+    /// Likewise.
+    pub backlog_s: [f64; 3],
     /// How many were ordered.
     pub machines: usize,
     /// From a worker's start to its first request, likewise. It leaves out those that never had one.
@@ -102,6 +112,7 @@ pub struct Bill {
 pub(super) struct Rentals {
     scaler: Scaler,
     start: Time,
+    target: Option<Duration>,
     machines: BTreeMap<Address, Rental>,
     drained: BTreeSet<Address>,
     /// The number of the latest reading. An answer to an earlier one is too late.
@@ -123,11 +134,12 @@ impl Tide {
             at -= lots.random::<f64>().ln() * self.gap_ms as f64 / 1e3 / self.rise;
             let since = at - (WARMUP / SECOND) as f64;
             if since >= self.seconds as f64 {
+                all.extend((0..self.backlog).map(|turn| (WARMUP + turn * UPLOAD, PATIENT)));
                 return all;
             }
             let wave = (1.0 - (TAU * since.max(0.0) / self.period as f64).cos()) / 2.0;
             let height = if matches!(self.shape, Shape::Steps) { wave.round() } else { wave };
-            let tenant = if lots.random() { 0 } else { lots.random_range(1..TENANTS.len()) };
+            let tenant = if lots.random() { 0 } else { lots.random_range(1..PATIENT) };
             if lots.random::<f64>() * self.rise < 1.0 + (self.rise - 1.0) * height {
                 all.push(((at * SECOND as f64) as Time, tenant));
             }
@@ -138,7 +150,7 @@ impl Tide {
 /// Runs one load. An error is a broken promise, a failed job, or one that took ten minutes.
 pub fn follow(tide: &Tide) -> Result<Bill> {
     let (&Tide { chunks, log_chunk, .. }, arrivals) = (tide, tide.arrivals());
-    ensure!(arrivals.last().is_some_and(|it| it.0 > WARMUP), "no job falls into those seconds");
+    ensure!(arrivals.iter().any(|it| it.0 >= WARMUP), "no job falls into those seconds");
     let stage =
         Stage::of_one_circuit(Scheme::Powers, chunks << LOG_CHUNK, LOG_CHUNK, arrivals.len())?;
     guarded(|| {
@@ -159,7 +171,7 @@ pub fn follow(tide: &Tide) -> Result<Bill> {
             let (proved, proof) = mpsc::channel();
             let job = world.next_job(TENANTS[tenant], began + due, chunks, UPLOAD, &proved);
             world.at(began + due, |world| world.open(job.polled_every(POLL)));
-            jobs.push((due, proof));
+            jobs.push((due >= WARMUP, tenant == PATIENT, proof));
         }
         tide.outage_at.into_iter().for_each(|second| world.plan_outage(from + second * SECOND));
         world.run_until(|world| world.now >= from)?;
@@ -167,12 +179,13 @@ pub fn follow(tide: &Tide) -> Result<Bill> {
         world.run_until(|world| world.now >= to)?;
         let useful = (world.fleet.useful - before) * u64::from(CORES.get());
         world.await_proofs(to, mpsc::channel().1)?;
-        let took = Vec::from_iter(
-            jobs.iter().filter(|it| it.0 >= WARMUP).flat_map(|it| Some(it.1.try_recv().ok()?.0)),
-        );
+        let [took, backlog] = [false, true].map(|is_backlog| {
+            let timed = jobs.iter().filter(|it| (it.0, it.1) == (true, is_backlog));
+            Vec::from_iter(timed.map(|it| it.2.try_recv().expect("every job has ended").0))
+        });
         let bill = world.bill(from, to, useful, took);
         world.finish()?;
-        Ok(Bill { verdicts: world.tally.verdicts, ..bill })
+        Ok(Bill { backlog_s: spread(backlog), verdicts: world.tally.verdicts, ..bill })
     })
 }
 
@@ -193,7 +206,8 @@ impl World {
         let bounds = Bounds { cores: CORES, least: 0, most: tide.max_machines, start_timeout };
         let (machines, drained, reading, cores) = Default::default();
         let (scaler, start) = (Scaler::new(bounds, []), tide.start * SECOND);
-        self.rentals = Some(Rentals { scaler, start, machines, drained, reading, cores });
+        let target = tide.target.map(Duration::from_secs);
+        self.rentals = Some(Rentals { scaler, start, target, machines, drained, reading, cores });
         self.after(0, Self::read_demand);
     }
 
@@ -205,9 +219,14 @@ impl World {
         let (workers, reading) = (rentals.scaler.draining(), rentals.reading);
         let back = &rentals.drained - &workers;
         rentals.drained.extend(&workers);
+        // A real coordinator reads these from the tenants file as its term begins.
+        let shares =
+            |target| TENANTS[..PATIENT].iter().map(move |&it| (it.into(), (0.1, Some(target))));
+        let shares = Vec::from_iter(rentals.target.into_iter().flat_map(shares));
         self.call_any_leader(
             0,
             |_, leader| async move {
+                leader.reserve(shares).await;
                 leader.drain(Drain { workers: back, seconds: 0 }).await?;
                 let capacity = leader.capacity().await?;
                 let drained = leader.drain(Drain { workers, seconds: Scaler::DRAIN_SECONDS });
@@ -285,8 +304,8 @@ impl World {
             unused_machines: ordered()
                 .filter(|it| it.stopped.is_some() && first(it).is_none())
                 .count(),
-            verdicts: 0,
             cores: measured.map(|(_, cores)| *cores).collect(),
+            ..Bill::default()
         }
     }
 }

@@ -16,8 +16,10 @@ pub fn run(Args { tide }: Args, output: Output) -> Result<Outcome> {
         "{:.1}% of {billed_core_s} billed core-seconds went into proofs; {verdicts} verdicts
 median, 99% and most, in seconds:
   {job_s:?} for {jobs} jobs
+  {:?} for the backlog
   {first_request_s:?} until the first request, for {machines} new machines, of which {} had none",
         100.0 * used,
+        bill.backlog_s,
         bill.unused_machines,
     );
     output.yes(bill, text)
