@@ -18,6 +18,8 @@ use shardproof_protocol::api::{Capacity, Confidence};
 const MISSED: Duration = Duration::from_secs(5);
 /// and after so long it is given up.
 const LOST: Duration = Duration::from_secs(30);
+/// Somebody else's worker takes the place of one of ours once it has been ready for so long.
+const STEADY: Duration = Duration::from_secs(60);
 /// The pause after a failure doubles from this one up to the next.
 const FIRST_PAUSE: Duration = Duration::from_secs(1);
 const LONGEST_PAUSE: Duration = Duration::from_secs(60);
@@ -48,11 +50,20 @@ pub enum Order {
 pub struct Scaler {
     bounds: Bounds,
     machines: BTreeMap<Address, Machine>,
+    /// Other people's workers, once they are proven, since identities are free.
+    others: BTreeMap<Address, Other>,
     /// What the service last wanted when it was sure of that.
     settled_cores: u64,
     /// Of starts that failed, and of machines that never joined.
     refusals: Backoff,
     no_shows: Backoff,
+}
+
+#[derive(Default)]
+struct Other {
+    cores: u32,
+    present: Duration,
+    absent: Duration,
 }
 
 struct Machine {
@@ -132,8 +143,8 @@ impl Scaler {
             (address, Machine { phase, is_called: false })
         };
         let machines = recorded.into_iter().map(machine).collect();
-        let (refusals, no_shows) = Default::default();
-        Self { bounds, machines, settled_cores: 0, refusals, no_shows }
+        let (others, refusals, no_shows) = Default::default();
+        Self { bounds, machines, others, settled_cores: 0, refusals, no_shows }
     }
 
     /// How many may be running.
@@ -158,12 +169,18 @@ impl Scaler {
             return Vec::new();
         }
         self.call_roll(now, capacity);
-        let wanted = self.wanted(capacity);
+        self.count_others(capacity);
+        let is_settled = capacity.confidence == Confidence::Settled;
+        if is_settled {
+            self.settled_cores = capacity.wanted_cores;
+        }
+        let cores = capacity.wanted_cores.max(self.settled_cores);
+        let [wanted, kept] =
+            [Duration::ZERO, STEADY].map(|present| self.machines_for(cores, present));
         self.take_back(wanted);
         let mut orders = self.stop(now, idle);
         // A leader that is still learning may only have missed some of the load.
-        let is_settled = capacity.confidence == Confidence::Settled;
-        self.release(if is_settled { wanted } else { self.bounds.most }, capacity);
+        self.release(if is_settled { kept } else { self.bounds.most }, capacity);
 
         let calls = self.those(|it| it.is_starting() && it.is_called).count();
         let starts = (wanted.saturating_sub(self.those(Machine::is_counted).count()))
@@ -231,15 +248,27 @@ impl Scaler {
         }
     }
 
-    /// In machines. Other people's workers count once they are proven, since identities are free.
-    fn wanted(&mut self, capacity: &Capacity) -> usize {
-        if capacity.confidence == Confidence::Settled {
-            self.settled_cores = capacity.wanted_cores;
+    /// One that comes and goes must not have machines started and stopped each time.
+    fn count_others(&mut self, capacity: &Capacity) {
+        self.others.values_mut().for_each(|other| other.absent += Self::PERIOD);
+        let proven = capacity.workers.iter().filter(|worker| worker.proven);
+        for worker in proven.filter(|worker| !self.machines.contains_key(&worker.address)) {
+            let other = self.others.entry(worker.address).or_default();
+            // It counts as the least that it has had. With over twice that, it arrives anew.
+            if worker.cores > 2 * other.cores {
+                *other = Other { cores: worker.cores, ..Other::default() };
+            }
+            let (cores, present) = (other.cores.min(worker.cores), other.present + Self::PERIOD);
+            *other = Other { cores, present, absent: Duration::ZERO };
         }
-        let others = capacity.workers.iter().filter(|it| !self.machines.contains_key(&it.address));
-        let others: u64 = others.filter(|it| it.proven).map(|it| u64::from(it.cores)).sum();
-        let cores = capacity.wanted_cores.max(self.settled_cores).saturating_sub(others);
-        let machines = cores.div_ceil(self.bounds.cores.get().into());
+        self.others.retain(|_, other| other.absent < MISSED);
+    }
+
+    /// Beside the other workers that have been `present` for so long.
+    fn machines_for(&self, cores: u64, present: Duration) -> usize {
+        let others = self.others.values().filter(|other| other.present >= present);
+        let lacking = cores.saturating_sub(others.map(|other| u64::from(other.cores)).sum());
+        let machines = lacking.div_ceil(self.bounds.cores.get().into());
         (machines as usize).max(self.bounds.least).min(self.bounds.most)
     }
 

@@ -127,3 +127,28 @@ fn other_peoples_workers_count_only_once_they_are_proven() {
     };
     assert_eq!([false, true].map(machines), [4, 2]);
 }
+
+#[test]
+fn a_worker_that_comes_and_goes_costs_no_more_than_its_absence() {
+    let bill = |present: u64, absent: u64| {
+        let mut world = World::new(500, 0);
+        world.tenant("a").target = Some(10);
+        while world.now < 3600 {
+            let is_here = world.now % (present + absent) < present;
+            let other = ReadyWorker { address: Address([1; 20]), cores: 20, proven: true };
+            world.others = Vec::from_iter(is_here.then_some(other));
+            if world.now % 100 == 0 {
+                world.submit("a", 150.0);
+            }
+            world.run(1);
+        }
+        (world.billed, world.starts)
+    };
+    let [(alone, starts), (helped, _)] = [bill(0, 1), bill(1, 0)];
+    assert!(helped < alone / 2.0);
+    assert_eq!(bill(10, 2).0, helped, "a moment's lateness starts nothing");
+    assert_eq!(bill(30, 30).1, starts);
+    for (present, absent) in [(1, 6), (30, 30), (65, 6), (120, 50)] {
+        assert!(bill(present, absent).0 <= alone, "{present} s here, {absent} s away");
+    }
+}
