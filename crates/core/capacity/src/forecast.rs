@@ -1,7 +1,7 @@
 //! How many cores one cell's tenants want. A core that is asked for now arrives only after
 //! [`Sizing::worker_start`], so that is also the span over which load is averaged and a peak is held.
 //!
-//! A tenant needs the larger of its load, with headroom, and of what clears its queue in time. It
+//! A tenant needs its load, with headroom, and more for its queue: at least what clears that in time. It
 //! is granted at most a multiple of the work that it has lately had done, and so has paid for.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -9,8 +9,11 @@ use std::time::Duration;
 
 use shardproof_protocol::api::{Confidence, TenantDemand};
 
-/// Cores for each core of steady load. Hedges, downloads and barriers take the rest.
-const HEADROOM: f64 = 1.2;
+/// Cores for each core of steady load. No fleet is busy all the time.
+const HEADROOM: f64 = 1.1;
+/// The share of a queue that is worked off beside the load, in the time allowed for it. This also
+/// finds the headroom that a wasteful fleet needs.
+const CATCHING_UP: f64 = 0.5;
 /// The same for tenants with a target, whose jobs cannot wait out a burst.
 const PROMPT_HEADROOM: f64 = 1.5;
 /// The share of a target in which the cores must get through one job. The rest is for round trips.
@@ -130,7 +133,8 @@ impl Forecast {
             // Asking for less time than a start would rent cores that arrive too late.
             let left = deadline.map_or(Duration::MAX, |left| left.saturating_sub(start));
             let horizon = target.unwrap_or(queue_time).min(left).max(start).as_secs_f64();
-            let need = (load * HEADROOM).max(queued / horizon);
+            let ahead = queued + (load - used).max(0.0) * start.as_secs_f64();
+            let need = (load * HEADROOM + CATCHING_UP * ahead / horizon).max(queued / horizon);
             let grant = (FIRST_GRANT + GROWTH * used).min(tenant_cores.into());
             // Only the operator's word keeps cores waiting, and never a tenant's own deadline.
             let width = target
