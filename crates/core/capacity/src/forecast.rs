@@ -1,8 +1,8 @@
 //! How many cores one cell's tenants want. A core that is asked for now arrives only after
 //! [`Sizing::worker_start`], so that is also the span over which load is averaged and a peak is held.
 //!
-//! A tenant needs its load, with headroom, and more for its queue: at least what clears that in time. It
-//! is granted at most a multiple of the work that it has lately had done, and so has paid for.
+//! A tenant needs its load, with headroom, and more for its queue: at least what clears that in
+//! time. It is granted at most a multiple of the work that it has lately had done, and so has paid for.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -133,8 +133,8 @@ impl Forecast {
             // Asking for less time than a start would rent cores that arrive too late.
             let left = deadline.map_or(Duration::MAX, |left| left.saturating_sub(start));
             let horizon = target.unwrap_or(queue_time).min(left).max(start).as_secs_f64();
-            let ahead = queued + (load - used).max(0.0) * start.as_secs_f64();
-            let need = (load * HEADROOM + CATCHING_UP * ahead / horizon).max(queued / horizon);
+            let clearing = queued / horizon;
+            let need = clearing.max(load * HEADROOM + clearing * CATCHING_UP);
             let grant = (FIRST_GRANT + GROWTH * used).min(tenant_cores.into());
             // Only the operator's word keeps cores waiting, and never a tenant's own deadline.
             let width = target
