@@ -20,6 +20,8 @@ const MISSED: Duration = Duration::from_secs(5);
 const LOST: Duration = Duration::from_secs(30);
 /// Somebody else's worker takes the place of one of ours once it has been ready for so long.
 const STEADY: Duration = Duration::from_secs(60);
+/// A surplus of up to one machine in so many is kept, or a steady load would start and stop it in turn.
+const SLACK: usize = 16;
 /// The pause after a failure doubles from this one up to the next.
 const FIRST_PAUSE: Duration = Duration::from_secs(1);
 const LONGEST_PAUSE: Duration = Duration::from_secs(60);
@@ -300,6 +302,9 @@ impl Scaler {
     /// Drains the best spared of the working machines, down to `kept`.
     fn release(&mut self, kept: usize, capacity: &Capacity) {
         let working = BTreeSet::from_iter(self.those(|it| it.is_counted() && !it.is_starting()));
+        if working.len() <= (kept + kept / SLACK).min(self.bounds.most) {
+            return;
+        }
         let spared = capacity.workers.iter().filter(|worker| working.contains(&worker.address));
         for worker in spared.take(working.len().saturating_sub(kept)) {
             let machine = self.machines.get_mut(&worker.address).expect("it is working");
