@@ -4,7 +4,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::f64::consts::TAU;
 use std::num::NonZeroU32;
-use std::sync::mpsc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -18,15 +17,13 @@ use shardproof_prover::{Grouping, Scheme};
 
 use super::fleet::Role;
 use super::model::{Hardware, LOG_CHUNK, Model};
-use super::timed::TENANTS;
+use super::senders::UPLOAD;
 use super::{MILLISECOND, SECOND, Stage, Time, Weather, World, guarded};
 
 const CORES: NonZeroU32 = NonZeroU32::new(2).expect("it is not zero");
 /// The load stays at its lowest for so long first, and nothing of that is counted.
 const WARMUP: Time = 240 * SECOND;
-/// A job is looked at so often, which is also how late its end may be seen.
-const POLL: Time = 250 * MILLISECOND;
-const UPLOAD: Time = 500 * MILLISECOND;
+const TENANTS: [&str; 8] = ["ash", "beech", "cedar", "elm", "fir", "larch", "oak", "yew"];
 /// The number of the tenant that sends a backlog.
 const PATIENT: usize = TENANTS.len() - 1;
 
@@ -60,7 +57,7 @@ pub struct Tide {
     /// The ceiling, in machines of two cores.
     #[arg(long, default_value_t = 256)]
     pub max_machines: usize,
-    /// Gives each of them this target in seconds, and a tenth of the fleet.
+    /// Gives each of them this target in seconds, and a share that follows its load.
     #[arg(long)]
     pub target: Option<u64>,
     /// As the measured seconds begin, an eighth tenant sends so many jobs. They are timed apart.
@@ -165,23 +162,21 @@ pub fn follow(tide: &Tide) -> Result<Bill> {
         world.put_keys(0)?;
         world.start_autoscaler(tide);
 
-        let (began, mut jobs) = (world.now, Vec::new());
+        let began = world.now;
         let (from, to) = (began + WARMUP, began + WARMUP + tide.seconds * SECOND);
-        for &(due, tenant) in &arrivals {
-            let (proved, proof) = mpsc::channel();
-            let job = world.next_job(TENANTS[tenant], began + due, chunks, UPLOAD, &proved);
-            world.at(began + due, |world| world.open(job.polled_every(POLL)));
-            jobs.push((due >= WARMUP, tenant == PATIENT, proof));
-        }
+        arrivals.iter().for_each(|&(due, tenant)| world.send_at(began + due, TENANTS[tenant]));
         tide.outage_at.into_iter().for_each(|second| world.plan_outage(from + second * SECOND));
         world.run_until(|world| world.now >= from)?;
         let before = world.fleet.useful;
         world.run_until(|world| world.now >= to)?;
         let useful = (world.fleet.useful - before) * u64::from(CORES.get());
-        world.await_proofs(to, mpsc::channel().1)?;
+        let have_ended = |world: &World| world.senders.iter().all(|it| it.took.is_some());
+        world.run_until(|world| have_ended(world) || world.now > to + 600 * SECOND)?;
+        ensure!(have_ended(&world), "a job took ten minutes");
         let [took, backlog] = [false, true].map(|is_backlog| {
-            let timed = jobs.iter().filter(|it| (it.0, it.1) == (true, is_backlog));
-            Vec::from_iter(timed.map(|it| it.2.try_recv().expect("every job has ended").0))
+            let timed = world.senders.iter().filter(|it| it.due >= from);
+            let timed = timed.filter(|it| (it.batch.tenant == TENANTS[PATIENT]) == is_backlog);
+            Vec::from_iter(timed.flat_map(|it| it.took))
         });
         let bill = world.bill(from, to, useful, took);
         world.finish()?;
@@ -220,9 +215,10 @@ impl World {
         let back = &rentals.drained - &workers;
         rentals.drained.extend(&workers);
         // A real coordinator reads these from the tenants file as its term begins.
+        let share = |tenant| if tenant == 0 { 0.4 } else { 0.4 / (PATIENT - 1) as f64 };
+        let reserved = (0..PATIENT).filter(|_| rentals.target.is_some());
         let shares =
-            |target| TENANTS[..PATIENT].iter().map(move |&it| (it.into(), (0.1, Some(target))));
-        let shares = Vec::from_iter(rentals.target.into_iter().flat_map(shares));
+            Vec::from_iter(reserved.map(|it| (TENANTS[it].into(), (share(it), rentals.target))));
         self.call_any_leader(
             0,
             |_, leader| async move {
