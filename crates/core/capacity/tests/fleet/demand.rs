@@ -137,7 +137,7 @@ fn a_worker_that_comes_and_goes_costs_no_more_than_its_absence() {
             let is_here = world.now % (present + absent) < present;
             let other = ReadyWorker { address: Address([1; 20]), cores: 20, proven: true };
             world.others = Vec::from_iter(is_here.then_some(other));
-            if world.now % 100 == 0 {
+            if world.now.is_multiple_of(100) {
                 world.submit("a", 150.0);
             }
             world.run(1);
