@@ -139,6 +139,18 @@ contract Market {
         emit Changed(worker);
     }
 
+    /// A flood of accusations costs far more gas than its answer. No key fails the call, or colluders could spoil it.
+    function objectToAll(address[] calldata keys) external {
+        uint8 bit = judgeBit[msg.sender];
+        require(bit != 0, "only a judge may object");
+        for (uint256 i = 0; i < keys.length; i++) {
+            Worker storage w = workers[keys[i]];
+            if (w.stake != Stake.Held || w.slashAt == 0) continue;
+            w.objections |= bit;
+            emit Changed(keys[i]);
+        }
+    }
+
     /// Half pays for redone work. Half stays here for ever, and the caller gets nothing.
     function slash(address worker) external {
         Worker storage w = workers[worker];
@@ -149,7 +161,7 @@ contract Market {
         emit Changed(worker);
     }
 
-    /// A leaf is all that its worker has ever earned, and `total` is their sum. No root is taken back.
+    /// A leaf is all that its worker has ever earned, and `total` is all that may have to be paid. No root is taken back.
     /// `price_` only informs: it is today's, in wei for a microsecond of one core.
     function post(bytes32 root, uint256 total, uint128 price_) external payable {
         require(msg.sender == payer, "only the payer may post");

@@ -41,6 +41,7 @@ pub mod calls {
         function withdraw(address worker);
         function accuse(address worker, bytes32 request, bytes32 lie, bytes signature, bytes32 truth, bytes votes);
         function object(address worker, bool objects);
+        function objectToAll(address[] keys);
         function slash(address worker);
         function post(bytes32 root, uint256 total, uint128 price) payable;
         function collect(address worker, uint256 earned, bytes32[] path);

@@ -43,10 +43,6 @@ impl Sheet {
         self.levels.last().and_then(|top| top.first()).copied().unwrap_or_default()
     }
 
-    pub(crate) fn total(&self) -> U256 {
-        self.earned.values().sum()
-    }
-
     /// The worker's earnings, and the siblings from its leaf up.
     pub(crate) fn line(&self, worker: Address) -> Option<(U256, Vec<B256>)> {
         let (&earned, at) = (self.earned.get(&worker)?, self.earned.range(..worker).count());

@@ -204,7 +204,13 @@ async fn one_objection_outlasts_all_that_four_judges_can_do() {
     court.pass(WINDOW_SECONDS - 3600).await;
     assert_refused(court.anybody(slashCall { worker }).await, "may still object");
 
-    court.object(4, &honest, true).await.unwrap();
+    // Keys that are not accused spoil no call, and get no objection.
+    let bystander = court.staked().await.address();
+    let all = objectToAllCall { keys: vec![[9; 20].into(), bystander.0.into(), worker, worker] };
+    assert_refused(court.anybody(all.clone()).await, "only a judge");
+    court.send(&court.judges[4], all).await.unwrap();
+    assert_eq!(court.contract.worker(bystander).await.unwrap().objections, 0);
+    assert_refused(court.object(4, &honest, true).await, "changes nothing");
     assert_refused(court.anybody(framing).await, "accused already");
     assert_refused(court.object(0, &honest, false).await, "changes nothing");
     court.pass(2 * WINDOW_SECONDS).await;
@@ -222,7 +228,7 @@ async fn one_objection_outlasts_all_that_four_judges_can_do() {
     );
     court.anybody(withdrawCall { worker }).await.unwrap();
     assert_refused(court.anybody(withdrawCall { worker }).await, "no stake is held");
-    assert_eq!(court.holds().await, stake());
+    assert_eq!(court.holds().await, stake() * U256::from(2));
 }
 
 #[tokio::test]

@@ -35,7 +35,7 @@ async fn pay_is_exact_through_a_reorganization_lost_books_and_a_restore() {
     let stage = stage(&dir, &[]).await;
     stage.judges.iter().for_each(|(judge, _)| judge.kill());
     let member = stage.enrol("worker").await.unwrap();
-    let _worker = stage.start(&member, None).unwrap();
+    let worker = stage.start(&member, None).unwrap();
     let tally = async || stage.tally().await.unwrap()[&member.address];
 
     let unpaid = stage.chain.call("evm_snapshot", json!([])).await.unwrap();
@@ -79,6 +79,17 @@ async fn pay_is_exact_through_a_reorganization_lost_books_and_a_restore() {
         .await
         .unwrap();
     settle(&stage, &member, third + tally().await - second).await;
+
+    // Books that are rebuilt now give that worker less than it has had. Another is still paid in full.
+    worker.kill();
+    stage.market.kill();
+    fs::remove_dir_all(dir.path().join("market")).unwrap();
+    stage.market.restart().unwrap();
+    let newcomer = stage.enrol("newcomer").await.unwrap();
+    let _newcomer = stage.start(&newcomer, None).unwrap();
+    stage.prove(1).await.unwrap();
+    let earned = stage.tally().await.unwrap()[&newcomer.address];
+    assert_eq!(stage.collect(&newcomer, earned).await.unwrap(), earned);
 }
 
 #[tokio::test]
@@ -148,7 +159,7 @@ async fn a_liar_is_slashed_though_votes_bundles_and_blocks_are_lost() {
         await_log(judge, "voted").await;
     }
 
-    // Two votes are no quorum. The market forgets them, and their judges have only their folders.
+    // The market forgets any votes that it has had, and the judges have only their folders.
     stage.market.kill();
     assert_eq!(stage.standing(&liar).await.unwrap(), Standing::Admitted);
     let unaccused = stage.chain.call("evm_snapshot", json!([])).await.unwrap();

@@ -23,11 +23,16 @@ pub use clerk::Clerk;
 use docket::Docket;
 
 use crate::duty::{each, repeat};
-use crate::{Contract, Counter, Vote, Wallet, calls};
+use crate::{Contract, Counter, Vote, Wallet, calls, ether, unix_seconds};
 
 /// A verdict that gave no vote is heard again after so many periods, and twice as many each time.
 const FIRST_PAUSE: u32 = 2;
 const LONGEST_PAUSE: Duration = Duration::from_secs(3600);
+/// More than a block has room to accuse.
+const OBJECTIONS_AT_ONCE: usize = 500;
+/// The limit of a transaction with one.
+const OBJECTION_GAS: u64 = 100_000;
+const STALE_AFTER_SECONDS: u64 = 3600;
 
 /// What a judge is started with.
 pub struct Config {
@@ -77,28 +82,38 @@ pub async fn run(config: Config) -> Result<Infallible> {
 impl Judge {
     /// Others' objections count for nothing here, since a colluder may take its own back.
     async fn object(&self) -> Result<()> {
-        let contract = &self.config.contract;
-        let accused = contract.accused(contract.latest().await?).await?;
-        let change = |(worker, state): (_, crate::Worker)| {
-            let objects = !self.docket.convicts(worker);
-            let is_needed = state.is_held() && objects != (state.objections & self.bit != 0);
-            is_needed.then_some((!objects, state.slashAt, worker))
-        };
-        let mut changes = Vec::from_iter(accused.into_iter().filter_map(change));
-        changes.sort();
-        each(changes, async |(is_convicted, _, worker)| {
-            let call = calls::objectCall { worker: worker.0.into(), objects: !is_convicted };
-            self.wallet.send(contract, call, U256::ZERO).await?;
-            match is_convicted {
-                true => tracing::info!(%worker, "took back an objection"),
-                false => tracing::warn!(%worker, "objected: no bundle here convicts this worker"),
+        let Config { contract, max_fee, .. } = &self.config;
+        let block = contract.latest().await?;
+        let mut accused = Vec::from_iter(contract.accused(block).await?);
+        accused.retain(|(_, state)| state.is_held());
+        accused.sort_by_key(|(_, state)| state.slashAt);
+        let (mut unproved, mut proved) = (Vec::new(), Vec::new());
+        for (worker, state) in accused {
+            match (state.objections & self.bit != 0, self.docket.convicts(worker)) {
+                (false, false) => unproved.push(worker),
+                (true, true) => proved.push(worker),
+                _ => {}
             }
+        }
+        each(unproved.chunks(OBJECTIONS_AT_ONCE), async |workers| {
+            let keys = workers.iter().map(|worker| worker.0.into()).collect();
+            self.wallet.send(contract, calls::objectToAllCall { keys }, U256::ZERO).await?;
+            tracing::warn!(?workers, "objected: no bundle here convicts them");
             Ok(())
         })
         .await?;
-        let funds = contract.node.get_balance(self.wallet.account()).await;
-        let funds = funds.map_err(|error| contract.describe(error))?;
-        ensure!(!funds.is_zero(), "{} has no ether, so it could not object", self.wallet.account());
+        // One in each round, so that no number of these holds up an objection.
+        if let Some(worker) = proved.first() {
+            let call = calls::objectCall { worker: worker.0.into(), objects: false };
+            self.wallet.send(contract, call, U256::ZERO).await?;
+            tracing::info!(%worker, "took back an objection");
+        }
+        let account = self.wallet.account();
+        let funds = contract.node.get_balance(account).await.map_err(|it| contract.describe(it))?;
+        let wanted = U256::from(*max_fee) * U256::from(OBJECTION_GAS);
+        ensure!(funds >= wanted, "{account} needs {} to be sure of objecting", ether(wanted));
+        let is_recent = unix_seconds().saturating_sub(block.time) < STALE_AFTER_SECONDS;
+        ensure!(is_recent, "the node is behind, and may be hiding an accusation");
         Ok(())
     }
 

@@ -1,14 +1,17 @@
 //! From each cell's receipts to a root in the contract. A leaf is all that its worker has ever earned,
 //! so no post, however repeated, stale or undone, pays anything twice.
 
+use alloy_primitives::U256;
 use anyhow::{Result, ensure};
-use futures::future::join_all;
+use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use shardproof_client::Client;
-use shardproof_protocol::{Tally, api::ErrorCode};
+use shardproof_protocol::{Address, Tally, api::ErrorCode};
 
 use super::{Config, Market};
 use crate::sheet::Sheet;
 use crate::{calls, ether, unix_seconds};
+
+const READS_AT_ONCE: usize = 16;
 
 impl Market {
     /// Books that are older than the contract's root count paid receipts again, so the price must be the same.
@@ -71,7 +74,7 @@ impl Market {
         let (view, mut earned) = (self.view(), self.books.earned()?);
         earned.retain(|worker, _| view.workers.contains_key(worker));
         let sheet = Sheet::new(earned);
-        let (root, total) = (sheet.root(), sheet.total());
+        let root = sheet.root();
         if root == view.payroll.root {
             return if view.sheet.is_some() { Ok(()) } else { self.books.keep(&sheet) };
         }
@@ -83,6 +86,13 @@ impl Market {
             return Ok(());
         }
         self.books.keep(&sheet)?;
+        // Rebuilt books may give a worker less than it has had. That must not come out of others' pay.
+        let share = async |worker: &Address| {
+            let paid = contract.read(block, calls::paidCall { worker: worker.0.into() }).await?;
+            anyhow::Ok(paid.max(sheet.earned.get(worker).copied().unwrap_or_default()))
+        };
+        let shares = stream::iter(view.workers.keys()).map(share).buffered(READS_AT_ONCE);
+        let total: U256 = shares.try_collect::<Vec<_>>().await?.into_iter().sum();
         let funds = total.saturating_sub(last.funded);
         let hash =
             wallet.send(contract, calls::postCall { root, total, price: *price }, funds).await?;
