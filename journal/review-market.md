@@ -9,10 +9,10 @@ It found no way to slash a worker against a standing objection, to pay twice fro
 
 | | severity | finding | state |
 |---|---|---|---|
-| 1 | medium | Rebuilt books can leave an honest worker's pay unfunded. | open |
-| 2 | medium | Colluding judges can keep an honest judge from objecting in time. | open |
-| 3 | low | A judge that cannot object may not say so. | open |
-| 4 | low | An honest judge's objection can free a liar who is leaving. | open |
+| 1 | medium | Rebuilt books can leave an honest worker's pay unfunded. | fixed, with a test |
+| 2 | medium | Colluding judges can keep an honest judge from objecting in time. | fixed: `objectToAll` takes 500 workers a call |
+| 3 | low | A judge that cannot object may not say so. | fixed: it warns of too little ether, and of a block that is an hour old |
+| 4 | low | An honest judge's objection can free a liar who is leaving. | kept: any judge can shield a liar, and an objection must not hold an honest stake |
 
 ### 1. Rebuilt books
 
