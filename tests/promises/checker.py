@@ -699,6 +699,9 @@ class Record:
             "spans of several batches": len(self.long_spans),
             "machines rented": sum(line["role"] == "rented" for line in self.of["worker"]),
             "verdicts on lots": sum(verdict["step"] == "calculate" for _, verdict in self.verdicts.values()),
+            "rogues that served several cells": sum(
+                len({self.home(event["tenant"]) for event in log} - {None}) > 1 for log in self.logs.values()
+            ),
             "retirements": sum(c["op"] == "retire" and c["status"] == 200 for c in calls),
             "by the second verifier": self.second.count("accepted"),
             "verdicts": len(self.verdicts),

@@ -6,6 +6,7 @@ MARKED_WITHIN_S = 30
 STREAM_GAP_S, ONE_IN = 2, 5
 IN_FLIGHT = 48  # Batches that keep the fleet busy.
 NOISE = 0.25  # The share by which two measurements of one rate may differ.
+TARGET_S = 10  # Of a tenant whose share is far above its load.
 RAMP_S, SHORTEST_S = 4, 10
 
 
@@ -49,6 +50,19 @@ class Pace:
         count = sum(t0 < at <= t1 and calm(at, at + 0.001) > 0 for at in times)
         return round(count / seconds, 1) if seconds >= SHORTEST_S else None
 
+    def reserved(self, reservation, line):
+        """By the service's own times, since a proof may wait for an earlier batch."""
+        longest = 0
+        for (tenant, batch), seen in self.record.view.seen.items():
+            ended = next((each for each in seen if each.state in ("proved", "published") and each.tries == 1), None)
+            if tenant == reservation["who"] and ended and ended.job["attempts"] == 1:
+                t0, t1 = ended.job["acknowledged_at"] / 1000, ended.job["finished_at"] / 1000
+                took = self.record.calm(max(t0, line["flood"][0]), min(t1, line["backlog"][1]))
+                longest = max(longest, took)
+                if took > TARGET_S:
+                    self.view.fail("P107", f"{tenant}/{batch} took {took:.0f} s beside a backlog", ended, line)
+        return round(longest, 1)
+
     def overload(self, line):
         tenants, (peak, end) = set(line["tenants"]), line["backlog"]
         times = sorted(at for (tenant, _), at in self.had.items() if tenant in tenants)
@@ -64,6 +78,10 @@ class Pace:
                 self.view.fail("P89", f"{rate} proofs a second during the {phase}, and {busy} with less to do", line)
         return {
             "proofs a second": {"busy": busy, **rates},
+            **{
+                "longest calm time of a reserved job, s": self.reserved(each, line)
+                for each in self.record.of["reserved"]
+            },
             "offered": line["offered"],
             "refused": sum(code_of(call) == "queue_full" and call["t0"] > line["flood"][0] for call in calls),
             "peak": acknowledged - sum(at <= peak for at in times),
