@@ -105,12 +105,15 @@ class Nemesis(Faults):
                 subprocess.Popen(node.inside(*command), stdout=log, stderr=log, env=env) for command in commands
             ]
 
-        def get(who, path, tries=50):
+        def get(who, path, tries=50, put=None):
             for _ in range(tries):
                 try:
                     with opener.open(
                         urllib.request.Request(
-                            f"http://{node.ip}:7400{path}", headers={"Authorization": f"Bearer {c.tokens[who]}"}
+                            f"http://{node.ip}:7400{path}",
+                            put,
+                            {"Authorization": f"Bearer {c.tokens[who]}", "Content-Type": "application/json"},
+                            method="PUT" if put else "GET",
                         ),
                         timeout=30,
                     ) as answer:
@@ -128,6 +131,8 @@ class Nemesis(Faults):
         try:
             opener, jobs = urllib.request.build_opener(urllib.request.ProxyHandler({})), []
             for tenant in self.world.tenants:
+                if tenant.name in self.world.SPANNING:  # No `span` runs here, so its batches need their own proofs.
+                    get(tenant.name, "/v1/spans", put=b'{"mode": "off"}')
                 end, frontier = now() + 60, get(tenant.name, "/v1/batches")["next_batch"]
                 while now() < end and any(
                     job["state"] in ("queued", "proving")
