@@ -6,6 +6,95 @@ The machine had 32 cores, and was busy with other work. A run with no `--faults`
 Every commit that this page names under "With the fixes", but for 1d2e3f7, was a step on the way to 1d2e3f7 and is **not in the history**. So those runs cannot be repeated on the same code.
 7702f26+ is that step with the `deploy/` scripts of 51f2683.
 
+## With stacked batches, spans, lots, lending, shares and an autoscaler
+
+A reviewer who wrote none of the service made these 15 runs, in this order. They had 423,357 calls, 22,547 jobs, 700 faults, 21,087 verified proofs and 613 verdicts.
+The machine's load was between 45 and 510. "Unmerged" is a build of that feature before it joined the history, so those runs cannot be repeated on the same code.
+
+| commit | `scripts/check-promises` | calls | jobs | faults | terms | proofs verified | verdicts | broken (cases) |
+|---|---|---|---|---|---|---|---|---|
+| 7e568a24 | `--seed 500942 --minutes 5 --cells 3 --faults bucket-rollback,etcd-lost,backup,both-back` | 52,835 | 847 | 5 | 19 | 729 | 58 | P61 (1) |
+| 7e568a24 | `--seed 910497 --minutes 4 --cells 3 --pace 2` | 28,059 | 650 | 96 | 47 | 550 | 43 | none |
+| 7e568a24 | `--seed 213602 --minutes 4 --faults plain,staged --pace 2` | 31,936 | 748 | 98 | 18 | 632 | 58 | none |
+| 7e568a24 | `--seed 317683 --minutes 2 --cells 3 --faults overload` | 33,829 | 5,313 | 1 | 3 | 5,240 | 39 | none |
+| spans, unmerged | `--seed 416075 --minutes 2 --pace 1.5` | 18,766 | 498 | 51 | 11 | 396 | 39 | none |
+| autoscale, unmerged | `--seed 741665 --minutes 1.5 --cells 2 --faults kill,terminate` | 14,310 | 290 | 32 | 14 | 240 | 18 | none |
+| 7e568a24 | `--seed 568669 --minutes 4 --faults plain,bucket-rollback,etcd-lost,backup,both-back --embedded --pace 2` | 17,102 | 635 | 62 | 12 | 531 | 58 | none |
+| lots, unmerged | `--seed 303143 --minutes 2 --pace 2` | 15,585 | 380 | 43 | 8 | 314 | 17 | P14 (6), by a mistake of the checker |
+| lending, unmerged | `--seed 890690 --minutes 3 --cells 3 --pace 1.5` | 26,115 | 426 | 50 | 34 | 370 | 33 | none |
+| lots, unmerged | `--seed 811923 --minutes 2 --pace 2` | 13,212 | 417 | 55 | 10 | 343 | 32 | none |
+| ba87261b | `--seed 887238 --minutes 4 --faults load` | 34,833 | 5,053 | 3 | 1 | 4,954 | 50 | none |
+| shares, unmerged | `--seed 598131 --minutes 1 --faults overload` | 26,782 | 4,647 | 1 | 1 | 4,579 | 41 | none |
+| 0d72e676 | `--seed 330624 --minutes 4 --cells 3 --faults plain,bucket-rollback,etcd-lost,backup,both-back` | 47,250 | 849 | 26 | 26 | 704 | 38 | none |
+| 0d72e676 | `--seed 267123 --minutes 3 --faults plain,staged --embedded --pace 2` | 15,682 | 535 | 93 | 11 | 456 | 30 | none |
+| 15ad5f0c | `--seed 698559 --minutes 3.5 --cells 2 --pace 2.5 --faults disk,blackout,everything,quorum,kill,full,drill` | 47,061 | 1,259 | 84 | 24 | 1,049 | 59 | P61 (8) |
+
+Every run had stacked batches. From the second on they had up to 300 witnesses, and liars in lanes and selectors. Each other feature is used wherever the commit has it, so an older seed no longer gives the same batches.
+From 15ad5f0c on, Garage was a trial build of the patch of b6389f3c.
+
+### The failures
+
+| where | what broke | cause |
+|---|---|---|
+| 7e568a24, seed 500942 | P61 | A bug. A tenant retired a circuit 2.6 s into a backup, the leader deleted its shards, and `backup` exited with 1. Nothing was lost, but any tenant could make every long backup fail. It was reported to the authors of retiring. |
+| seed 303143 | P14 | The checker's mistake. Its clients had stated false public values on purpose, and it still took every `calculator_failed` for a broken promise. It now allows that code only for such a batch. The record was judged again, and held. |
+| 15ad5f0c, seed 698559 | P61 | The checker's mistake. No `span` runs in a drill, so a tenant that wants only spans had queued batches, as documented. A drill now turns spans off, and each such batch must then be proved. The seed was repeated once. |
+
+Seed 500942 had once [broken P64](cells.md), and was repeated once after that fix. P64 held. Its clients now stack witnesses too, so the timing is not the same.
+In seed 303143 no worker calculated a lot, since the check's workers had too little memory for a calculator. Most now have more.
+
+### The simulator
+
+Each sweep began at a fresh seed, and stops at its first failure.
+
+| commit | `shardproof-lab simulate` | result |
+|---|---|---|
+| 7e568a24 | `--stacked --seeds 300`, from 316637403 and from 910655668 | held |
+| 7e568a24 | `--scheme powers --seeds 1000`, from 145508980 and from 492335978 | held |
+| 7e568a24 | `--stacked --cells 3 --seeds 300`, from 123561120 | held |
+| 7e568a24 | `--stacked --cells 3`, from 408672872 | **no end** in that first seed |
+| 7e568a24 | `--cells 4`, from 21846874 and from 285671645 | **no end** in seeds 21847663 and 285671871 |
+| ba87261b | `--seeds 1000` from 850740478, and `--stacked --seeds 300` from 823143578 | held |
+| 0d72e676 | `--cells 2 --scheme powers --seeds 600`, from 75073855 | held |
+| 0d72e676 | `--cells 4`, from 811526974 | **no end** in seed 811527766 |
+
+- With four cells, one cell was never added. That was the simulator's mistake: it kept the lease of a founder that had stopped waiting, which etcd does not. With 331cd7d7 applied to 7e568a24, both seeds pass.
+- Seed 408672872 has colluders with endless keys who choose who is asked. Its jobs advanced all along, and one had failed 13 attempts at the limit of 300 s.
+  With a longer limit, tried only to find the cause, all jobs had ended by 786 s. The simulator's checker then reported convicts with no verdict, which was not looked into. **This is open,** and the limit is unchanged.
+- In seed 811527766, jobs took 66 to 152 s while single workers kept moving between four cells, and six batches were left at the limit. **This is open.**
+
+### A slowdown outlasts the backlog
+
+These are proofs a second. Each backlog peaked at about 1,500 jobs, and no call was refused.
+
+| commit, seed | busy, before | flood | backlog | busy, after |
+|---|---|---|---|---|
+| 7e568a24, 317683, three cells | 37.3 | 55.1 | 48.6 | 20.2 |
+| ba87261b, 887238 | 31.9 | 35.5 | 46.4 | 21.2 |
+| shares, 598131 | 37.0 | 36.1 | 50.0 | 28.3 |
+
+P89 holds. But the last phase was slower than the first in all three, as in the four runs of the next section, so that is not noise. In the first two, the median time to acknowledge also rose from about 0.35 s to 0.7 s.
+That points to the stores, or to the check's own clients. b6389f3c mends a likely cause, in Garage's listings. In the third, a reserved tenant's slowest job took 3.3 s beside the backlog.
+
+### Changes to existing tests
+
+Somebody who wrote none of them read the changes from 7e568a24 to 7032c83a.
+
+| change | as strict? |
+|---|---|
+| `crash_points.rs` repeats a point whose liar never lied (8f9f0966) | Yes. That batch must have no verdict and one challenge, and every point is still played with a liar. |
+| The simulator ends a lease that nobody holds (331cd7d7) | Yes. |
+| `a_newcomer_waits_behind_a_burst_but_not_behind_a_backlog` counts turns from the first (88f8ed51) | Nearly. The distances are pinned as before, and the first turn itself no longer is. |
+| Five of the scheduler's known issues became ordinary tests | Yes, with the same limits. |
+| The rest | They only add cases, or follow a change of name. |
+
+### What was not shown
+
+- Stakes, judges and the relay take no part in the check. P108 to P110 rest on their authors' tests.
+- The autoscaler's limits make machines come and go, and not the load. No run shows that it spares busy workers.
+- Rogues do not log their lots, so for those P36 asks only that the convict has that habit. P37 still replays the evidence.
+- `doctor` caught its five new cases, for P101 to P104. It has none for P105 to P107, and its older cases were not run again.
+
 ## With overload, from 80150ee to 38a6c7d
 
 A reviewer who wrote none of the service made these 15 runs, in this order. They had 435,845 calls, 25,876 jobs, 405 faults, 22,044 verified proofs and 716 verdicts.
