@@ -78,10 +78,7 @@ class Pace:
                 self.view.fail("P89", f"{rate} proofs a second during the {phase}, and {busy} with less to do", line)
         return {
             "proofs a second": {"busy": busy, **rates},
-            **{
-                "longest calm time of a reserved job, s": self.reserved(each, line)
-                for each in self.record.of["reserved"]
-            },
+            "longest calm time of reserved jobs, s": [self.reserved(each, line) for each in self.record.of["reserved"]],
             "offered": line["offered"],
             "refused": sum(code_of(call) == "queue_full" and call["t0"] > line["flood"][0] for call in calls),
             "peak": acknowledged - sum(at <= peak for at in times),
