@@ -14,8 +14,8 @@ const HEADROOM: f64 = 1.1;
 /// The share of a queue that is worked off beside the load, in the time allowed for it. This also
 /// finds the headroom that a wasteful fleet needs.
 const CATCHING_UP: f64 = 0.5;
-/// The same for tenants with a target, whose jobs cannot wait out a burst.
-const PROMPT_HEADROOM: f64 = 1.5;
+/// The same for tenants with a target. Their jobs cannot wait, even if half of the fleet dies.
+const PROMPT_HEADROOM: f64 = 2.0;
 /// The share of a target in which the cores must get through one job. The rest is for round trips.
 const COMPUTING: f64 = 0.5;
 /// Cores are kept for a tenant with a target until it has been idle for so many starts.

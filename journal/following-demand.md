@@ -1,0 +1,47 @@
+# Following demand
+
+Held all day, Tollgate's 256 cores were 0.6% used, and nothing said how many were wanted. The aims, with machines that take 45 s to start:
+
+1. Under a load that rises and falls fivefold, 65% of the billed core-seconds go into proofs, and no batch takes over 90 s.
+2. When half of the workers die, and the leader ten seconds later, no job fails, nobody is convicted, and tenants with a target of 10 s stay within 30 s.
+
+## How many cores
+
+`shardproof-lab simulate-autoscale`, and `--shape steps`, run real coordinators and the real scaler in virtual time: one period of 900 s, about 560 jobs of 2^23 gates, mixed machines. A machine is billed from its order. Hedges and rebuilding count as waste. `L` is a tenant's load, and `Q` its queue divided by 60 s. Each row is one run of seed 0.
+
+| a tenant needs | sine: used, slowest | steps: used, slowest |
+|---|---|---|
+| `max(1.2 L, Q)` (5ab18be4) | 71.7%, 84 s | 67.8%, 123 s |
+| `max(1.1 L + Q/2, Q)` | 68.2%, 69 s | 65.1%, 112 s |
+| the same, with the queue that there will be after 45 s ("Try wanting cores for the queue that there will be once they arrive") | 68.4%, 66 s | 61.2%, 111 s |
+| `L + 0.7 Q`, with that queue | 68.7%, 60 s | 53.1%, 129 s |
+| **the second, keeping a surplus of a sixteenth** (with a newer scheduler too) | **69.6%, 73 s** | **64.9%, 108 s** |
+
+So the first aim is met for a sine, and missed for a step.
+
+- The fluid model in the crate's tests gave every rule 65 s or less, and misled us. It serves jobs in order, and fetches no keys.
+- After a step, the tenant with half of the jobs took 110 s and the others at most 75 s, since fair turns leave the backlog to it.
+- More machines made a step worse. With 95 ordered, some waited 50 s for a first request. We suspect keys and the limit on strangers, and have not separated them. On the sine, each new machine had its first request within 4.5 s. After a step the median was 5.3 s, and the slowest 16 s.
+- The second rule alone made a steady load start and stop one machine in turn. The sixteenth ended that.
+
+## Targets and an outage
+
+`simulate-autoscale --rise 1 --gap-ms 2000 --seconds 200 --log-chunk 17 --target 10 --backlog 60`, and with `--outage-at 30`. Each run has 87 jobs with a target. None failed, and nobody was convicted.
+
+| cores kept for each of their load | slowest beside the backlog | in the outage | billed in the outage |
+|---|---:|---:|---:|
+| 1.5 | 19.5 s | 39.6 s | 8,753 |
+| **2** | 12.0 s | **26.6 s** | 10,095 |
+
+The first outage runs never ended. The model's tenants did not repeat a call that the dead leader had swallowed, so they got a client that does.
+
+## Real processes
+
+`scripts/time-autoscale` has not yet given a figure. Its one run had an unoptimized coordinator, and shared 32 cores with a load of 100 to 500. The fleet went from 7 machines to its ceiling of 16, and back to none. Jobs took up to 190 s, and one batch was never accepted, so the later ones were never published. The script's tenant is now more patient. Run it, and `--outage`, on a quiet machine.
+
+## Choices that were not measured against each other
+
+- **A drain is a lease at the leaders,** and no order to the worker. A hostile worker cannot ignore it, it can be taken back, and it ends if the autoscaler dies.
+- **The autoscaler's only state is a folder for each machine.** It makes the worker's key itself, so a machine has its name before it exists.
+- **Cores follow paid work.** A tenant that floods and cancels made the operator rent at most 6.7 core-seconds for each that it used, beyond its first 8 cores, in seven rhythms of the fluid model. A tenant's own deadline keeps no cores waiting, or one second would buy a fleet.
+- **Other people's workers** displace ours only after a steady minute, so one that flaps costs no more than its absence.
