@@ -15,13 +15,14 @@ Held all day, Tollgate's 256 cores were 0.6% used, and nothing said how many wer
 | `max(1.1 L + Q/2, Q)` | 68.2%, 69 s | 65.1%, 112 s |
 | the same, with the queue that there will be after 45 s ("Try wanting cores for the queue that there will be once they arrive") | 68.4%, 66 s | 61.2%, 111 s |
 | `L + 0.7 Q`, with that queue | 68.7%, 60 s | 53.1%, 129 s |
-| **the second, keeping a surplus of a sixteenth** (with a newer scheduler too) | **69.6%, 73 s** | **64.9%, 108 s** |
+| the second, keeping a surplus of a sixteenth (with a newer scheduler too) | 69.6%, 73 s | 64.9%, 108 s |
+| **the same, with the model's present tenants,** who send a witness in one piece | **68.4%, 78 s** | **64.8%, 105 s** |
 
 So the first aim is met for a sine, and missed for a step.
 
 - The fluid model in the crate's tests gave every rule 65 s or less, and misled us. It serves jobs in order, and fetches no keys.
 - After a step, the tenant with half of the jobs took 110 s and the others at most 75 s, since fair turns leave the backlog to it.
-- More machines made a step worse. With 95 ordered, some waited 50 s for a first request. We suspect keys and the limit on strangers, and have not separated them. On the sine, each new machine had its first request within 4.5 s. After a step the median was 5.3 s, and the slowest 16 s.
+- More machines made a step worse. With 95 ordered, some waited 50 s for a first request. We suspect keys and the limit on strangers, and have not separated them. In the last row, a new machine had its first request after a median of 1.7 s on the sine, and 8.1 s at most. After a step it was 3.8 s and 11 s. The aim was 5 s.
 - The second rule alone made a steady load start and stop one machine in turn. The sixteenth ended that.
 
 ## Targets and an outage
@@ -37,7 +38,9 @@ The first outage runs never ended. The model's tenants did not repeat a call tha
 
 ## Real processes
 
-`scripts/time-autoscale` has not yet given a figure. Its one run had an unoptimized coordinator, and shared 32 cores with a load of 100 to 500. The fleet went from 7 machines to its ceiling of 16, and back to none. Jobs took up to 190 s, and one batch was never accepted, so the later ones were never published. The script's tenant is now more patient. Run it, and `--outage`, on a quiet machine.
+`scripts/time-autoscale` has not yet given a figure. Its run of the sine had an unoptimized coordinator, and shared 32 cores with a load of 100 to 500. The fleet went from 7 machines to its ceiling of 16, and back to none. Jobs took up to 190 s, and one batch was never accepted, so the later ones were never published. We think that it gave up at a full queue, and made the script's tenant more patient.
+
+`--outage --seconds 120 --gap 2 --gates 2^19` ran on that machine too, and was ended by hand with batches still unpublished. No job failed and no lie was found, but jobs with a target took 57 to 143 s, and were slow before the outage too. In both runs, often half of the machines or fewer were shown as ready. Run them again on a quiet machine.
 
 ## Choices that were not measured against each other
 
