@@ -40,7 +40,11 @@ match sys.argv[1:]:
         job = client.submit_inputs(circuit, 3, {"secret": [1, 2]})
         fails(NotPublished, "Too many values for input signal secret", lambda: client.proof(job))
         job = client.submit_inputs(circuit, 3, "inputs", {"recipient": 2**70, "secret": 1, "fee": 2, "nonce": 3})
-        client.proof(job)
+        stated = client.proof(job)["public"][:4]
+        wrong = client.submit_inputs(circuit, 4, "inputs/10.json", public=stated)
+        fails(NotPublished, "not the stated", lambda: client.proof(wrong))
+        again = client.submit_inputs(circuit, 4, "inputs/9.json", public=map(int, stated))
+        assert client.proof(again)["public"] == stated
         client.call("POST", "/v1/uploads", body={"batch": 9, "circuit": circuit, "public": ["1"] * 4})
         fails(Refused, "in use by upload", lambda: client.retire(circuit))
         for upload in client.open_uploads():

@@ -117,10 +117,19 @@ export class Client {
     }
   }
 
-  /** Like `submit`, but the service calculates the witnesses. */
-  async submitInputs(circuit: string, batch: number, inputs: Input[], { deadlineS }: { deadlineS?: number } = {}): Promise<JobStatus> {
-    const body = new JsonText(`[${await readInputs(inputs)}]`);
-    return this.call("PUT", `/v1/batches/${batch}/inputs`, { circuit, deadline_s: deadlineS }, body);
+  /**
+   * Like `submit`, but the service calculates the witnesses.
+   * With `public`, the public values that the inputs must give in turn, workers calculate them and so see them.
+   */
+  async submitInputs(
+    circuit: string,
+    batch: number,
+    inputs: Input[],
+    { deadlineS, public: stated }: { deadlineS?: number; public?: (string | bigint)[] } = {},
+  ): Promise<JobStatus> {
+    const signals = `[${await readInputs(inputs)}]`;
+    const [call, body] = stated ? ["stated-inputs", `{"public":${JSON.stringify(stated.map(String))},"inputs":${signals}}`] : ["inputs", signals];
+    return this.call("PUT", `/v1/batches/${batch}/${call}`, { circuit, deadline_s: deadlineS }, new JsonText(body));
   }
 
   /** The uploads that were neither submitted nor deleted. They count against the limits until they expire. */

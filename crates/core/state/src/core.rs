@@ -15,8 +15,9 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha12Rng;
 use shardproof_accountable::Commits;
 use shardproof_capacity::Sizing;
+use shardproof_circuit::Digest;
 use shardproof_protocol::{
-    Address, Hello, Id, Order, Report,
+    Address, Commission, Hello, Id, Order, Reply, Report,
     api::{ApiError, Overview},
 };
 use shardproof_scheduler::{Scheduler, Standing, Tuning, Vouched};
@@ -27,9 +28,10 @@ use crate::{
     fleet::{self, Fleet, SessionId},
     instruments::Instruments,
     ledger::{self, Circuits, Ledger, Limits},
+    lots::{self, Lots},
     panics::{Handling, Panic},
     proving::{self, Next, Proving, Rules, Task},
-    records::{Due, Records, Shelf, Shelved, key, put},
+    records::{Calculated, Due, Records, Shelf, Shelved, key, put},
     setback::Setback,
     time::{MILLISECOND, Time},
 };
@@ -68,6 +70,8 @@ pub enum Action {
     Archive(Shelf),
     /// One of this tenant's jobs changed its state.
     Changed(String),
+    /// The lot with this digest is over. Its reply has not been examined.
+    LotEnded(Digest, Option<Reply>),
 }
 
 /// The folders of the blob store that are in use. An id that is missing here, but had a folder
@@ -106,6 +110,7 @@ pub struct Core {
     ledger: Ledger,
     fleet: Fleet,
     proving: Proving,
+    lots: Lots,
     instruments: Option<Arc<dyn Instruments>>,
     moves: Commits<Next>,
     /// The moves that send a new challenge.
@@ -144,6 +149,7 @@ impl Core {
             fleet,
             instruments: rules.instruments.clone(),
             proving: Proving::recover(now, rules, rng.random(), records.proving),
+            lots: Lots::default(),
             moves: Commits::default(),
             challenges: Commits::default(),
             dismissals: Commits::default(),
@@ -177,6 +183,7 @@ impl Core {
         self.ledger.at(self.now);
         self.fleet.at(self.now);
         self.proving.at(self.now);
+        self.lots.at(self.now);
         self
     }
 
@@ -211,8 +218,32 @@ impl Core {
 
     /// Takes what a worker says. That of a session which is over is ignored.
     pub fn report(&mut self, session: SessionId, report: Report) {
-        self.fleet.report(session, report, &mut self.proving);
+        if let Some(report) = self.lots.report(session, report) {
+            self.fleet.report(session, report, &mut self.proving);
+        }
         self.route();
+    }
+
+    /// Gives each lot to a worker, for at most `patience`. Each ends in an [`Action::LotEnded`].
+    pub fn offer_lots(&mut self, lots: &[Arc<Commission>], patience: Time) {
+        self.lots.offer(lots, patience);
+        self.review_lots();
+    }
+
+    /// The lots that an upload's first run will pay for, or `None` if it will have no run.
+    pub fn settle_lots(&mut self, tenant: String, upload: Id, answered: Option<Calculated>) {
+        let count = answered.as_ref().map(|it| it.lots.values().map(Vec::len).sum());
+        self.lots.settled(tenant, count);
+        if let Some(answered) = answered.filter(|_| count != Some(0)) {
+            self.ledger.credit_lots(upload, answered);
+        }
+    }
+
+    fn review_lots(&mut self) {
+        if !self.lots.is_idle() {
+            self.lots.review(self.fleet.candidates());
+            self.route();
+        }
     }
 
     /// These workers have moved to other cells, so neither this leader nor the next waits for them.
@@ -236,6 +267,7 @@ impl Core {
             self.proving.review_lost_slices(|tenant, batch| self.ledger.gets_no_run(tenant, batch));
             self.ledger.pause(self.proving.pauses());
             self.proving(Proving::tick);
+            self.review_lots();
             self.archive();
             self.fleet.follow_demand(&self.ledger);
             let held = self.proving.hold_back(self.ledger.limits().recent_batches);
@@ -359,6 +391,11 @@ impl Core {
                 self.proving_said(event);
             } else if let Some(event) = self.fleet.next_event() {
                 self.fleet_said(event);
+            } else if let Some(event) = self.lots.next_event() {
+                self.actions.push(match event {
+                    lots::Event::Order(session, order) => Action::Order(session, order),
+                    lots::Event::Ended(lot, reply) => Action::LotEnded(lot, reply),
+                });
             } else if let Some(next) =
                 self.moves.next_durable().or_else(|| self.challenges.next_durable())
             {

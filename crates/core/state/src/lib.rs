@@ -10,6 +10,7 @@ pub mod fleet;
 pub mod instruments;
 pub mod keys;
 pub mod ledger;
+mod lots;
 pub mod panics;
 pub mod proofs;
 pub mod proving;

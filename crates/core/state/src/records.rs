@@ -15,7 +15,7 @@ use shardproof_circuit::Digest;
 use shardproof_writes::Write;
 
 pub use self::{
-    calculator::CalculatorRecord,
+    calculator::{Calculated, CalculatorRecord},
     job::*,
     reading::*,
     receipt::ReceiptRecord,

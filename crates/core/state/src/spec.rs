@@ -6,6 +6,8 @@ use shardproof_circuit::Digest;
 use shardproof_protocol::{Id, JobName};
 use shardproof_prover::CutKey;
 
+use crate::records::Calculated;
+
 /// The circuit and the witnesses of one run.
 #[derive(Clone)]
 pub struct RunSpec {
@@ -23,4 +25,6 @@ pub struct RunSpec {
     pub statement: Digest,
     /// Whose folder holds the slices.
     pub upload: Id,
+    /// The lots that it pays for. Only a run that is about to be recorded has any.
+    pub calculated: Option<Arc<Calculated>>,
 }

@@ -18,6 +18,15 @@ const INVALID: u8 = 65;
 /// SIGHUP, SIGINT, SIGKILL and SIGTERM come from outside, and say nothing about the file.
 pub(crate) const OUTSIDE_SIGNALS: [i32; 4] = [1, 2, 9, 15];
 
+/// What a compiler may take. Only Linux enforces it.
+#[derive(Clone, Copy)]
+pub struct Bounds {
+    /// Of memory.
+    pub bytes: u64,
+    /// Of all its threads.
+    pub cpu_seconds: u64,
+}
+
 /// Does the work of [`Calculator::compile_in_child`], if that has started this process.
 pub fn serve_as_compiler() -> Option<ExitCode> {
     let compile = || -> wasmtime::Result<_> {
@@ -35,18 +44,17 @@ pub fn serve_as_compiler() -> Option<ExitCode> {
 
 impl Calculator {
     /// Like [`Self::compile`], in a copy of this program, whose `main` must begin with
-    /// [`serve_as_compiler`]. `confine` sets the child's limits before it gets the file. The result
-    /// is `None` if it did not finish within them.
+    /// [`serve_as_compiler`]. The result is `None` if the child did not finish within its `bounds`.
     #[expect(unsafe_code, reason = "wasmtime cannot check machine code")]
     pub fn compile_in_child(
         wasm: &[u8],
         threads: usize,
         wanted: &Wanted,
-        confine: impl FnOnce(&Child) -> io::Result<()>,
+        bounds: Bounds,
     ) -> Result<Option<Self>, Error> {
         Self::compiling_bytes(wasm).map(drop)?;
         let interrupted = |why: String| Error::Interrupted(format!("its compiler failed: {why}"));
-        let Output { status, stdout, .. } = run_child(wasm, threads, wanted, confine)
+        let Output { status, stdout, .. } = run_child(wasm, threads, wanted, bounds)
             .map_err(|error| interrupted(error.to_string()))?;
         if status.success() {
             // SAFETY: this very program has made it with `precompile_module`, and written all of it
@@ -63,12 +71,7 @@ impl Calculator {
     }
 }
 
-fn run_child(
-    wasm: &[u8],
-    threads: usize,
-    wanted: &Wanted,
-    confine: impl FnOnce(&Child) -> io::Result<()>,
-) -> io::Result<Output> {
+fn run_child(wasm: &[u8], threads: usize, wanted: &Wanted, bounds: Bounds) -> io::Result<Output> {
     // An upgrade may have replaced the program's file.
     let program =
         if cfg!(target_os = "linux") { "/proc/self/exe".into() } else { std::env::current_exe()? };
@@ -77,7 +80,7 @@ fn run_child(
     // A backtrace takes memory, just when there is none.
     command.env("RUST_BACKTRACE", "0").stderr(Stdio::null());
     let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;
-    let confined = confine(&child);
+    let confined = confine(&child, bounds);
     if confined.is_ok() {
         // This fails only if the child has ended, and its status says why.
         let _ = child.stdin.take().expect("it is piped").write_all(wasm);
@@ -87,4 +90,23 @@ fn run_child(
     let read = wanted.unless_given_up(&mut child, || pipe.read_to_end(&mut stdout));
     let status = child.wait()?;
     confined.and(read).and(Ok(Output { status, stdout, stderr: Vec::new() }))
+}
+
+#[cfg(target_os = "linux")]
+fn confine(child: &Child, Bounds { bytes, cpu_seconds }: Bounds) -> io::Result<()> {
+    use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
+    for (resource, most) in
+        [(Resource::Data, bytes), (Resource::Cpu, cpu_seconds), (Resource::Core, 0)]
+    {
+        let Rlimit { current, maximum } = getrlimit(resource);
+        let current = Some(current.map_or(most, |it| it.min(most)));
+        prlimit(Some(Pid::from_child(child)), resource, Rlimit { current, maximum })?;
+    }
+    Ok(())
+}
+
+/// Only Linux lets one process set another's limits.
+#[cfg(not(target_os = "linux"))]
+fn confine(_: &Child, _: Bounds) -> io::Result<()> {
+    Ok(())
 }

@@ -60,7 +60,8 @@ impl Input {
         Digest::of(&Vec::from_iter(bytes.filter(matters).chain(calculator.0)))
     }
 
-    pub(crate) fn json(&self) -> &str {
+    /// Its text.
+    pub fn json(&self) -> &str {
         self.0.get()
     }
 }

@@ -18,7 +18,7 @@ mod shortcuts;
 mod signals;
 
 pub use batch::{Interest, Wanted};
-pub use compiler::serve_as_compiler;
+pub use compiler::{Bounds, serve_as_compiler};
 pub use inputs::Input;
 pub use module::{Calculator, MAX_BYTES};
 pub use own::OwnCalculator;

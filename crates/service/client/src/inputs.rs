@@ -10,6 +10,7 @@ use shardproof_circuit::Digest;
 use shardproof_protocol::api::{CalculatorInfo, ErrorCode, Flaw};
 use shardproof_prover::CutKey;
 use shardproof_slicing::blocking;
+use shardproof_verifier::{Fr, format_public};
 
 use crate::batch::{Batch, Calculated};
 use crate::{Client, Error, Slicing, SubmitOptions, Submitted};
@@ -58,9 +59,7 @@ impl Client {
         let witness_bytes = json.len() as u64;
         if self.choose(options.slicing, circuit, &key, witness_bytes).await? == Slicing::Coordinator
         {
-            let deadline = options.deadline_s().map(|it| format!("&deadline_s={it}"));
-            let path = format!("/v1/batches/{number}/inputs?circuit={circuit}");
-            match self.put(&(path + &deadline.unwrap_or_default()), json).await {
+            match self.put(&path("inputs", circuit, number, options), json).await {
                 Err(error)
                     if error.code() == Some(ErrorCode::TooLarge)
                         && options.slicing == Slicing::Auto =>
@@ -73,6 +72,25 @@ impl Client {
         let calculator = self.calculator(circuit, &key).await?;
         let batch = calculate(&key, calculator, inputs, progress).await?;
         self.send(circuit, number, key, batch, sliced_here(options)).await
+    }
+
+    /// Like [`Self::submit_inputs`], but workers calculate the witnesses, and so see the inputs.
+    /// `public` has the public values that the inputs must give, for each in turn.
+    pub async fn submit_stated_inputs(
+        &self,
+        circuit: Digest,
+        number: u64,
+        inputs: &[Input],
+        public: &[Fr],
+        options: SubmitOptions,
+    ) -> Result<Submitted, Error> {
+        // Not as a `Value`, which would round long numbers.
+        let inputs = serde_json::to_string(inputs).expect("they are JSON");
+        let public = serde_json::json!(format_public(public));
+        let json = Bytes::from(format!(r#"{{"public":{public},"inputs":{inputs}}}"#));
+        let (witness_bytes, path) =
+            (json.len() as u64, path("stated-inputs", circuit, number, options));
+        Ok(Submitted { job: self.put(&path, json).await?, witness_bytes })
     }
 
     /// Like [`Self::submit_inputs`], with a calculator of this machine. So it slices here too.
@@ -115,6 +133,11 @@ impl Client {
         let put = || self.transport.once(Method::PUT, path, |put| put.body(body.clone()));
         crate::transport::parse(&self.transport.repeat(put).await?)
     }
+}
+
+fn path(call: &str, circuit: Digest, batch: u64, options: SubmitOptions) -> String {
+    let deadline = options.deadline_s().map(|it| format!("&deadline_s={it}"));
+    format!("/v1/batches/{batch}/{call}?circuit={circuit}{}", deadline.unwrap_or_default())
 }
 
 async fn calculate(

@@ -19,6 +19,11 @@ use crate::{Workshop, keys};
 pub(crate) async fn file(shop: &Workshop, evidence: Evidence) -> Result<Digest, Error> {
     let whole = Bytes::from(evidence.to_bytes());
     drop(evidence);
+    file_bundle(shop, whole).await
+}
+
+/// The same for an encoded bundle of either kind.
+pub(crate) async fn file_bundle(shop: &Workshop, whole: Bytes) -> Result<Digest, Error> {
     let digest = Digest::of(&whole);
     let (names, copies) = (names(digest), copies(whole));
     try_join_all(names.iter().zip(copies).map(|(name, copy)| shop.blobs.put(name, copy))).await?;

@@ -39,7 +39,7 @@ pub use self::{
     cells::Cells,
     core::Policy,
     driver::recover,
-    leader::{Leader, Opened, Session, Witness},
+    leader::{Leader, Opened, Session, Tab, Witness},
     node::Node,
     opening::worth,
     restore::{Prepared, Restore, Restored},

@@ -1,11 +1,12 @@
 //! What a coordinator and a worker say to each other. While a session lasts, each
-//! [`Order::Assign`] is answered by exactly one [`Report::Reply`] or [`Report::Dropped`].
+//! [`Order::Assign`] or [`Order::Calculate`] is answered by exactly one [`Report::Reply`] or [`Report::Dropped`].
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use shardproof_circuit::Digest;
 
-use crate::{Id, Reply, Request};
+use crate::{Id, Lot, Reply, Request};
 
 /// Where an input can be had.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -19,6 +20,22 @@ pub struct Source {
     pub bytes: u64,
 }
 
+/// A lot, with all that it takes to calculate it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Commission {
+    /// What the reply signs.
+    pub lot: Lot,
+    /// A JSON array, with an input for each witness.
+    pub inputs: Bytes,
+    /// The calculator's, and then each shard's.
+    pub sources: Vec<Source>,
+}
+
+impl Commission {
+    /// The longest answer, which a report can carry. A longer one is not signed.
+    pub const MAX_ANSWER_BYTES: usize = 512 << 10;
+}
+
 /// From the coordinator to a worker.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Order {
@@ -27,7 +44,9 @@ pub enum Order {
     /// [reads](Request::reads), in order.
     #[allow(missing_docs, reason = "the fields are named")]
     Assign { request: Arc<Request>, priority: u64, sources: Vec<Source> },
-    /// A request that has not started is dropped. One that has is finished, and answered.
+    /// Runs beside all steps, at a lower priority. A worker that finds no witness drops it.
+    Calculate(Box<Commission>),
+    /// A lot is dropped, and so is a request that has not started. One that has is answered.
     #[allow(missing_docs, reason = "the fields are named")]
     Cancel { request: Digest },
     /// Shards and bases to fetch behind assigned inputs, and to decode if memory allows.
@@ -98,7 +117,7 @@ pub enum Report {
 /// Why a request will not be answered. None of these is signed, so none is a fault.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Dropped {
-    /// It was told not to.
+    /// It was told not to, or has made no witness of a lot's inputs.
     Cancelled,
     /// It could not get an input.
     InputUnavailable,

@@ -14,8 +14,8 @@ use shardproof_laws::values::scalar;
 use shardproof_protocol::api::SliceHeader;
 use shardproof_protocol::wire::pb;
 use shardproof_protocol::{
-    Address, Dropped, Evidence, Hello, Id, Identity, JobName, Order, Reply, Report, Request, Said,
-    Signature, Source, Ticket,
+    Address, Commission, Dropped, Evidence, FalseLot, Hello, Id, Identity, JobName, Lot, Order,
+    Reply, Report, Request, Said, Signature, Source, Ticket,
 };
 use shardproof_prover::{Input, InputKind, Inputs, Place, Query, Scheme};
 use shardproof_verifier::Wiring;
@@ -87,6 +87,25 @@ fn evidence() {
     Codec::new(Evidence::to_bytes, |bytes| Evidence::from_bytes(bytes).ok()).is_canonical(bundles);
 }
 
+fn lot() -> impl Strategy<Value = Lot> {
+    let parts = (any::<u16>(), digest(), digest(), vec(digest(), 0..3), vec(scalar(), 0..3));
+    (request(), 0..3u8, parts).prop_map(
+        |(Request { job, .. }, witnesses, (first, calculator, inputs, shards, own))| {
+            let public = own.repeat(witnesses.into());
+            Lot { job, first, witnesses, calculator, inputs, shards, public }
+        },
+    )
+}
+
+#[test]
+fn false_lots() {
+    let bundles =
+        (lot(), signer(), blob(), blob()).prop_map(|(lot, (worker, signature), answer, shard)| {
+            FalseLot { shards: vec![shard; lot.shards.len()], lot, worker, answer, signature }
+        });
+    Codec::new(FalseLot::to_bytes, |bytes| FalseLot::from_bytes(bytes).ok()).is_canonical(bundles);
+}
+
 #[test]
 fn headers_of_slices() {
     let headers = (any::<u16>(), 0..1u32 << 16, any::<u32>())
@@ -119,6 +138,11 @@ fn orders() {
     on_the_wire(pb::ToWorker::into_order).round_trips(prop_oneof![
         (request_with(source), any::<u64>()).prop_map(|((request, sources), priority)| {
             Order::Assign { request: request.into(), priority, sources }
+        }),
+        (lot(), blob(), source()).prop_map(|(lot, inputs, like)| {
+            let named = [&lot.calculator].into_iter().chain(&lot.shards);
+            let sources = named.map(|&digest| Source { digest, ..like.clone() }).collect();
+            Order::Calculate(Commission { lot, inputs, sources }.into())
         }),
         digest().prop_map(|request| Order::Cancel { request }),
         vec(source(), 0..3).prop_map(|sources| Order::Prefetch { sources }),

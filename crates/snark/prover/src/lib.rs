@@ -21,6 +21,7 @@ mod cut_key;
 mod cutter;
 mod derivation;
 mod diagnosis;
+mod examiner;
 #[cfg(feature = "fixture")]
 pub mod fixture;
 mod forecast;
@@ -62,6 +63,7 @@ pub use commitment::{Basis, PstSetup, Scheme, Setup, Share, Stage};
 pub use cut_key::{ChunkKey, CutKey};
 pub use cutter::{Appetite, check_cut, log_rows};
 pub use diagnosis::{Diagnosis, Examination, History, Test, diagnose, helper_sums_cancel};
+pub use examiner::Examiner;
 pub use forecast::Forecast;
 pub use inputs::{Input, InputKind, Inputs};
 pub use keygen::{ChunksMade, cut_keys, log_slots};

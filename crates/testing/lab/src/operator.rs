@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, ensure};
 use shardproof_client::Client;
 use shardproof_protocol::api::VerdictSummary;
-use shardproof_protocol::{Evidence, Verdict};
+use shardproof_protocol::{Verdict, try_bundle};
 use tokio::task::spawn_blocking;
 
 pub use shardproof_local::ready::{await_workers, is_ready};
@@ -11,7 +11,7 @@ pub use shardproof_local::ready::{await_workers, is_ready};
 /// Fetches the verdict's evidence and replays it here, with no trust in the coordinator.
 pub async fn check_evidence(operator: &Client, verdict: &VerdictSummary) -> Result<()> {
     let bundle = operator.evidence(verdict.evidence).await?;
-    let replayed = spawn_blocking(move || anyhow::Ok(Evidence::from_bytes(&bundle)?.verify()?));
+    let replayed = spawn_blocking(move || anyhow::Ok(try_bundle(&bundle)??));
     let replayed = replayed
         .await?
         .with_context(|| format!("the evidence against {} is invalid", verdict.worker))?;

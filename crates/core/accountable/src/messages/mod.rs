@@ -2,6 +2,7 @@
 
 pub(crate) mod fields;
 mod identity;
+mod lot;
 mod names;
 mod reply;
 mod request;
@@ -10,6 +11,7 @@ mod testimony;
 
 pub use self::{
     identity::{Domain, Identity},
+    lot::Lot,
     names::{Address, Id},
     reply::Reply,
     request::{JobName, Request},

@@ -26,6 +26,20 @@ pub struct JobName {
     pub run: Id,
 }
 
+impl JobName {
+    pub(crate) fn write(&self, out: &mut Vec<u8>) {
+        write_field(out, self.tenant.as_bytes());
+        out.extend(self.batch.to_be_bytes());
+        out.extend(self.run.0);
+    }
+
+    pub(crate) fn read(from: &mut Reader) -> Result<Self, DecodeError> {
+        let tenant = str::from_utf8(read_field(from)?).or(Err(DecodeError::Header("tenant")))?;
+        let (batch, run) = (u64::from_be_bytes(from.bytes()?), Id(from.bytes()?));
+        Ok(Self { tenant: tenant.to_owned(), batch, run })
+    }
+}
+
 /// One step for one chunk.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Request {
@@ -46,9 +60,7 @@ impl Request {
     pub fn to_bytes(&self) -> Vec<u8> {
         let Self { job, scheme, place, inputs, query } = self;
         let mut out = if place.stack.is_some() { STACKED_TAG } else { TAG }.to_vec();
-        write_field(&mut out, job.tenant.as_bytes());
-        out.extend(job.batch.to_be_bytes());
-        out.extend(job.run.0);
+        job.write(&mut out);
         out.extend([*scheme as u8, place.log_rows, place.log_chunk]);
         out.extend(place.chunk.to_be_bytes());
         place.stack.iter().for_each(|stack| stack.write(&mut out));
@@ -65,13 +77,12 @@ impl Request {
             STACKED_TAG => true,
             _ => return Err(DecodeError::Header("version")),
         };
-        let tenant = str::from_utf8(read_field(from)?).or(Err(DecodeError::Header("tenant")))?;
-        let (batch, run) = (u64::from_be_bytes(from.bytes()?), Id(from.bytes()?));
+        let job = JobName::read(from)?;
         let [scheme, log_rows, log_chunk] = from.bytes()?;
         let chunk = u32::from_be_bytes(from.bytes()?);
         let stack = is_stacked.then(|| Stack::read(from)).transpose()?;
         Ok(Self {
-            job: JobName { tenant: tenant.to_owned(), batch, run },
+            job,
             scheme: Scheme::from_byte(scheme)?,
             place: Place { log_rows, log_chunk, chunk, stack },
             inputs: Inputs::read(from)?,

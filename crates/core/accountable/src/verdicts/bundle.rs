@@ -7,10 +7,10 @@ use shardproof_verifier::DecodeError;
 use shardproof_verifier::encoding::Reader;
 
 use super::evidence::{BRIEF_TAG, TAG};
-use crate::Request;
 use crate::messages::fields::{read_field, write_field};
+use crate::{Acquittal, Evidence, FalseLot, Lot, Request, Verdict};
 
-/// Encoded [`Evidence`](crate::Evidence), whose keys can be taken out and put back.
+/// Encoded [`Evidence`] or [`FalseLot`], whose keys can be taken out and put back.
 pub struct Bundle {
     /// All that comes before the inputs.
     head: Vec<u8>,
@@ -22,12 +22,7 @@ impl Bundle {
     /// Reads the layout, and judges nothing.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, DecodeError> {
         let from = &mut Reader::new(bytes);
-        let (tag, _worker_and_signature) = (from.bytes()?, from.bytes::<{ 20 + 65 }>()?);
-        let (request, _answer) = (read_field(from)?, read_field(from)?);
-        if tag != TAG && tag != BRIEF_TAG {
-            return Err(DecodeError::Header("format or version"));
-        }
-        let keys = keys(&Request::from_bytes(request)?);
+        let (keys, _answer) = (keys(read_request(from)?)?, read_field(from)?);
         let mut rest = from.rest();
         let (head, mut inputs) = (bytes[..bytes.len() - rest.len()].to_vec(), Vec::new());
         while !rest.is_empty() {
@@ -52,6 +47,26 @@ impl Bundle {
     }
 }
 
-fn keys(request: &Request) -> Vec<Option<Digest>> {
-    request.reads().map(|input| input.kind.is_key().then_some(input.digest)).collect()
+/// Reads a bundle of either kind, and judges it.
+pub fn try_bundle(bytes: &[u8]) -> Result<Result<Verdict, Acquittal>, DecodeError> {
+    Ok(match Lot::is_tag_of(read_request(&mut Reader::new(bytes))?) {
+        true => FalseLot::from_bytes(bytes)?.verify(),
+        false => Evidence::from_bytes(bytes)?.verify(),
+    })
+}
+
+fn read_request<'a>(from: &mut Reader<'a>) -> Result<&'a [u8], DecodeError> {
+    if ![TAG, BRIEF_TAG].contains(&from.bytes()?) {
+        return Err(DecodeError::Header("format or version"));
+    }
+    let _worker_and_signature = from.bytes::<{ 20 + 65 }>()?;
+    read_field(from)
+}
+
+fn keys(request: &[u8]) -> Result<Vec<Option<Digest>>, DecodeError> {
+    if Lot::is_tag_of(request) {
+        return Ok(Lot::from_bytes(request)?.shards.into_iter().map(Some).collect());
+    }
+    let request = Request::from_bytes(request)?;
+    Ok(request.reads().map(|input| input.kind.is_key().then_some(input.digest)).collect())
 }

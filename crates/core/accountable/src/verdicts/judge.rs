@@ -9,7 +9,9 @@ use bytes::Bytes;
 use shardproof_circuit::Digest;
 use shardproof_prover::{Answer, Input, Inputs, Place, Scheme};
 
-use crate::{Address, Evidence, JobName, Request, Signature, Testimony, Workbench, WrongInput};
+use crate::{
+    Address, Evidence, FalseLot, JobName, Lot, Request, Signature, Testimony, Workbench, WrongInput,
+};
 
 /// Replays requests for one chunk.
 pub struct Judge {
@@ -36,6 +38,9 @@ pub enum Mistrial {
     /// The signature is not valid.
     #[error("the worker did not sign this answer to this request")]
     Unsigned,
+    /// No honest leader makes a lot of them.
+    #[error("the lot's shards are malformed, or have lookups")]
+    NoCircuit,
 }
 
 /// That a worker signed something other than the true answer. Only the judge can make one.
@@ -133,6 +138,14 @@ impl Judge {
 }
 
 impl Verdict {
+    pub(super) fn of_lot(
+        &FalseLot { ref lot, worker, ref answer, signature, .. }: &FalseLot,
+    ) -> Self {
+        let (job, chunk, lie) = (lot.job.clone(), lot.first.into(), Digest::of(answer));
+        let (request, truth) = (Lot::claim(lot.digest(), lie), Digest([0; 32]));
+        Self { worker, job, chunk, step: Lot::STEP, request, lie, signature, truth }
+    }
+
     /// The liar.
     pub fn worker(&self) -> Address {
         self.worker
@@ -158,12 +171,12 @@ impl Verdict {
         self.signature
     }
 
-    /// The digest of the true answer.
+    /// The digest of the true answer. It is zero for a lot's false claim, which has none.
     pub fn truth(&self) -> Digest {
         self.truth
     }
 
-    /// The chunk of that request.
+    /// The chunk of that request, or the first witness of a lot.
     pub fn chunk(&self) -> u32 {
         self.chunk
     }
@@ -177,9 +190,10 @@ impl Verdict {
 impl fmt::Display for Verdict {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { worker, job: JobName { tenant, batch, .. }, chunk, step, .. } = self;
+        let part = if *step == Lot::STEP { "the lot from input" } else { "chunk" };
         write!(
             f,
-            "worker {worker} lied: tenant {tenant:?}, batch {batch}, chunk {chunk}, step {step}"
+            "worker {worker} lied: tenant {tenant:?}, batch {batch}, {part} {chunk}, step {step}"
         )
     }
 }

@@ -2,12 +2,14 @@
 
 mod bundle;
 mod evidence;
+mod false_lot;
 mod judge;
 mod workbench;
 
 pub use self::{
-    bundle::Bundle,
+    bundle::{Bundle, try_bundle},
     evidence::{Acquittal, Evidence},
+    false_lot::FalseLot,
     judge::{Judge, Mistrial, Verdict},
     workbench::{Workbench, WrongInput},
 };

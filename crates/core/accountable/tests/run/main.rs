@@ -7,6 +7,7 @@ mod crashes;
 mod doubts;
 mod drawn_lies;
 mod false_helper;
+mod false_lots;
 mod false_openings;
 mod known_challenges;
 mod stacked;

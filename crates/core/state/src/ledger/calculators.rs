@@ -5,7 +5,7 @@ use shardproof_protocol::Id;
 use shardproof_protocol::api::{ApiError, ErrorCode};
 
 use super::Ledger;
-use crate::records::{CalculatorRecord, put};
+use crate::records::{Calculated, CalculatorRecord, put};
 
 impl Ledger {
     /// That of a circuit which the tenant has registered.
@@ -24,6 +24,11 @@ impl Ledger {
     pub fn may_calculate(&self, tenant: &str, batch: u64) -> Result<(), ApiError> {
         self.check_window(tenant, batch)?;
         self.job(tenant, batch).map(drop).or_else(|_| self.check_queue(tenant, batch))
+    }
+
+    /// The first run of this upload's job will pay for these lots.
+    pub(crate) fn credit_lots(&mut self, upload: Id, lots: Calculated) {
+        self.uploads.entry(upload).and_modify(|open| open.calculated = Some(lots.into()));
     }
 
     /// Names the folder for a calculator that is about to be stored. A tenant has one at a time.

@@ -150,6 +150,6 @@ impl Ledger {
     ) -> Result<RunSpec, ApiError> {
         let key = self.circuit(&job.tenant, circuit)?;
         let cut = self.tenants[owner_of(&job.tenant)].circuits[&circuit].key;
-        Ok(RunSpec { job, circuit, cut, key, witnesses, statement, upload })
+        Ok(RunSpec { job, circuit, cut, key, witnesses, statement, upload, calculated: None })
     }
 }

@@ -203,7 +203,7 @@ impl Ledger {
         if job.is_final()
             && let Some(witness) = &mut job.witness
         {
-            witness.manifest = None;
+            (witness.manifest, job.calculated) = (None, None);
         }
         self.record(tenant, batch, job, writes, None);
     }
@@ -213,10 +213,13 @@ impl Ledger {
         &mut self,
         tenant: &str,
         batch: u64,
-        job: JobRecord,
+        mut job: JobRecord,
         mut writes: Vec<Write>,
-        starts: Option<(RunSpec, Stored)>,
+        mut starts: Option<(RunSpec, Stored)>,
     ) {
+        if let Some((spec, _)) = &mut starts {
+            spec.calculated = job.calculated.take().map(Into::into);
+        }
         writes.push(put(key::job(tenant, batch), &job));
         let (is_taken, statement) = (!matches!(job.stage, Stage::Failed(_)), job.statement);
         let (is_skipped, next_run) = (matches!(job.stage, Stage::Skipped), job.run());

@@ -16,8 +16,8 @@ use crate::{
     keys::SliceRef,
     proofs::Proved,
     records::{
-        Cause, FailureRecord, JobRecord, Stage, Statement, Stored, UploadRecord, WitnessRecord,
-        key, put,
+        Calculated, Cause, FailureRecord, JobRecord, Stage, Statement, Stored, UploadRecord,
+        WitnessRecord, key, put,
     },
     time::{SECOND, Time},
 };
@@ -30,12 +30,13 @@ pub struct OpenUpload {
     pub is_promised: bool,
     /// Those that early work may have used.
     slices: Arc<BTreeMap<u32, SliceRef>>,
+    pub(super) calculated: Option<Arc<Calculated>>,
 }
 
 impl OpenUpload {
     /// As a new leader finds it.
     pub fn new(now: Time, record: UploadRecord) -> Self {
-        Self { record, touched: now, is_promised: true, slices: Arc::default() }
+        Self { record, touched: now, is_promised: true, slices: Arc::default(), calculated: None }
     }
 }
 
@@ -243,7 +244,9 @@ impl Ledger {
         job.witness = Some(WitnessRecord { digest, upload: id, manifest });
         let slices = witness.iter().flat_map(|(slices, _)| (0..).zip(slices));
         slices.clone().for_each(|(number, slice)| self.slice_stored(id, number, *slice));
-        let early = self.uploads.remove(&id).expect("it is open").slices;
+        let OpenUpload { slices: early, calculated, .. } =
+            self.uploads.remove(&id).expect("it is open");
+        job.calculated = calculated.filter(|_| witness.is_ok()).map(Arc::unwrap_or_clone);
         // The first run carries the early work on, if that was done on these very slices.
         let keeps_early = witness.is_ok()
             && self.live_twin(tenant, statement).is_none()

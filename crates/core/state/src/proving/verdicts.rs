@@ -55,7 +55,8 @@ impl Proving {
         self.retire(task);
     }
 
-    pub(super) fn convict(&mut self, convictions: Vec<Conviction>) {
+    /// Records each verdict whose worker has none yet, and bans that worker.
+    pub fn convict(&mut self, convictions: Vec<Conviction>) {
         for Conviction { verdict, evidence } in convictions {
             let (worker, JobName { tenant, batch, run }) = (verdict.worker(), verdict.job());
             if !self.convicts.insert(worker) {

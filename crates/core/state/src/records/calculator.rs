@@ -1,8 +1,10 @@
-//! The calculator that a tenant has given one of its circuits.
+//! The calculator that a tenant has given one of its circuits, and the pay for running it.
+
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use shardproof_circuit::Digest;
-use shardproof_protocol::{Id, api::CalculatorInfo};
+use shardproof_protocol::{Address, Id, api::CalculatorInfo};
 use shardproof_writes::copy_key;
 
 use crate::keys;
@@ -35,4 +37,13 @@ impl From<CalculatorRecord> for CalculatorInfo {
     fn from(CalculatorRecord { digest, bytes, .. }: CalculatorRecord) -> Self {
         Self { digest, bytes }
     }
+}
+
+/// The lots of one batch that workers have truly answered.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Calculated {
+    /// Of each, in microseconds of one core.
+    pub cost: u64,
+    /// By worker, the first witness of each.
+    pub lots: BTreeMap<Address, Vec<u16>>,
 }

@@ -7,7 +7,9 @@ use shardproof_circuit::Digest;
 use shardproof_protocol::{Address, Id, JobName, Verdict, api::VerdictSummary};
 use shardproof_prover::{Outline, Plan};
 
-use super::{Stored, decode, encode, receipt::none_at_the_end, stored::INLINE_ENTRY_BYTES};
+use super::{
+    Calculated, Stored, decode, encode, receipt::none_at_the_end, stored::INLINE_ENTRY_BYTES,
+};
 use crate::{
     keys::SliceRef,
     spec::RunSpec,
@@ -35,6 +37,9 @@ pub struct RunRecord {
     /// The digest of its statement. It is zero in a record from before format 8.
     #[serde(deserialize_with = "none_at_the_end")]
     pub statement: Digest,
+    /// The lots that its receipt pays for.
+    #[serde(deserialize_with = "none_at_the_end")]
+    pub calculated: Option<Calculated>,
 }
 
 /// Enough to replay a run's requests once its job has moved on.
@@ -65,6 +70,7 @@ impl RunRecord {
             strikes: 0,
             first_receipt,
             statement: spec.statement,
+            calculated: spec.calculated.as_deref().cloned(),
         }
     }
 

@@ -3,11 +3,12 @@
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use bytes::Bytes;
+use serde_json::value::RawValue;
 use shardproof_circuit::Digest;
 use shardproof_protocol::api::{CalculatorInfo, JobStatus};
 use utoipa_axum::{router::OpenApiRouter, routes};
 
-use super::body::{Binary, JsonText};
+use super::body::{Binary, JsonBody, JsonText};
 use super::{Api, auth::Tenant, error::Answer, uploads::Batch};
 use crate::intake::Incoming;
 
@@ -16,6 +17,7 @@ pub fn routes() -> OpenApiRouter<Api> {
         .routes(routes!(set_calculator, get_calculator))
         .routes(routes!(get_calculator_file))
         .routes(routes!(submit_inputs))
+        .routes(routes!(submit_stated_inputs))
 }
 
 /// Give a circuit its calculator
@@ -79,5 +81,38 @@ async fn submit_inputs(
     Query(Batch { circuit, deadline_s }): Query<Batch>,
     JsonText(json, memory): JsonText,
 ) -> Answer<Json<JobStatus>> {
-    Ok(Json(api.intake.submit_inputs(tenant, batch, circuit, deadline_s, (json, memory)).await?))
+    Ok(Json(
+        api.intake.submit_inputs(tenant, batch, circuit, deadline_s, None, (json, memory)).await?,
+    ))
+}
+
+/// A batch's inputs, and the statement that they give.
+#[derive(serde::Deserialize, utoipa::ToSchema)]
+struct StatedInputs {
+    /// The public values of each witness in turn, in decimal, as in snarkjs's `public.json`.
+    public: Vec<String>,
+    /// An object of input signals for each witness.
+    #[schema(value_type = Vec<Object>)]
+    inputs: Box<RawValue>,
+}
+
+/// Submit a batch as its inputs, for workers to calculate
+///
+/// Like the call without a statement, but workers run the calculator, and so see the inputs. The
+/// leader checks their answers against the statement. An input that gives other values fails the job.
+#[utoipa::path(put, path = "/v1/batches/{batch}/stated-inputs", tag = "submitting",
+    params(("batch" = u64, Path), Batch),
+    request_body = StatedInputs,
+    responses((status = OK, body = JobStatus, description = "Acknowledged")))]
+async fn submit_stated_inputs(
+    State(api): State<Api>,
+    Tenant(tenant): Tenant,
+    Path(batch): Path<u64>,
+    Query(Batch { circuit, deadline_s }): Query<Batch>,
+    JsonBody(StatedInputs { public, inputs }, memory): JsonBody<StatedInputs>,
+) -> Answer<Json<JobStatus>> {
+    let json = (Bytes::from(Box::<str>::from(inputs).into_string()), memory);
+    Ok(Json(
+        api.intake.submit_inputs(tenant, batch, circuit, deadline_s, Some(public), json).await?,
+    ))
 }

@@ -6,13 +6,13 @@
 use std::collections::{HashMap, VecDeque};
 use std::num::NonZero;
 use std::pin::pin;
-use std::process::Child;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::OptionFuture;
-use shardproof_calculator::{Calculator, Error, Input, Interest, Wanted};
+use rustix::time::{ClockId, clock_gettime};
+use shardproof_calculator::{Bounds, Calculator, Error, Input, Interest, Wanted};
 use shardproof_circuit::{Digest, Witness};
 use shardproof_coordinator::panics::contain;
 use shardproof_protocol::api::{ApiError, ErrorCode};
@@ -20,6 +20,7 @@ use shardproof_slicing::blocking;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 use super::bad_request;
+use super::pilots::Pilots;
 use super::rooms::{FIRST_TURN, Lease, Rooms};
 
 /// Each tenant has so much beside what all share, so a small batch never waits for other tenants.
@@ -31,6 +32,7 @@ const KEPT_BYTES: usize = 1536 << 20;
 const KEPT: usize = 256;
 
 pub struct Calculators {
+    pub pilots: Pilots,
     threads: usize,
     /// One tenant may take half of them.
     rooms: Rooms,
@@ -53,8 +55,16 @@ struct Compiled {
     calculator: Calculator,
 }
 
+/// Witnesses, which count against their tenant until this is dropped.
+pub struct Made {
+    pub witnesses: Vec<Witness>,
+    /// The CPU time of them all.
+    pub time: Duration,
+    _room: Room,
+}
+
 /// Memory for work on so many threads.
-pub struct Room {
+struct Room {
     threads: usize,
     bytes: u64,
     /// `None` in the tenant's reserved memory.
@@ -66,6 +76,7 @@ impl Calculators {
     pub fn new(threads: NonZero<u16>, memory_mib: u32) -> Arc<Self> {
         let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
         Arc::new(Self {
+            pilots: Pilots::default(),
             threads: cores.min(threads.get().into()),
             rooms: Rooms::new(memory_mib),
             share_mib: memory_mib / 2,
@@ -102,8 +113,8 @@ impl Calculators {
         let (appetite, wasm) = blocking(|| (Calculator::compiling_bytes(&wasm), wasm)).await;
         let (appetite, whole) = (appetite.map_err(refusal)?, u64::from(self.share_mib) << 20);
         let compile = move |room: Room, wanted: &Wanted| {
-            let confine = |child: &Child| confine(child, room.bytes);
-            Calculator::compile_in_child(&wasm, room.threads, wanted, confine)
+            let bounds = Bounds { bytes: room.bytes, cpu_seconds: COMPILING_SECONDS };
+            Calculator::compile_in_child(&wasm, room.threads, wanted, bounds)
         };
         // If the estimate is too low, the second try has all that the tenant may have.
         for (threads, least) in [(self.threads, RESERVED_BYTES.min(whole)), (1, whole)] {
@@ -121,21 +132,40 @@ impl Calculators {
         Err(ApiError::new(ErrorCode::TooLarge, message))
     }
 
-    /// The witnesses count against the tenant until their [`Room`] is dropped.
     pub async fn calculate(
         &self,
         tenant: &str,
         calculator: Calculator,
         inputs: Vec<Input>,
-    ) -> Result<Result<(Vec<Witness>, Room), Error>, ApiError> {
+    ) -> Result<Result<Made, Error>, ApiError> {
         let (share, count) = (self.share(tenant), inputs.len());
         let wished = self.threads.min(count);
         let _threads = share.threads.acquire_many(wished as u32).await;
         let (own, inputs) = (calculator.clone(), Arc::new(inputs));
         let work = move |room: Room, wanted: &Wanted| {
-            Ok((own.calculate(&inputs, room.threads, wanted, || ())?, room))
+            // Each thread is new, so its clock has only this work.
+            let clocks = Mutex::new(HashMap::new());
+            let note = || {
+                let spent = Duration::try_from(clock_gettime(ClockId::ThreadCPUTime));
+                let mut all = clocks.lock().expect("no holder panics");
+                all.insert(std::thread::current().id(), spent.unwrap_or_default());
+            };
+            let witnesses = own.calculate(&inputs, room.threads, wanted, note)?;
+            let time = clocks.into_inner().expect("no holder panics").into_values().sum();
+            Ok(Made { witnesses, time, _room: room })
         };
         self.run(&share, wished, |threads| calculator.calculating_bytes(count, threads), work).await
+    }
+
+    /// Does work of the leader's own, which takes little memory, on one of the tenant's threads.
+    pub async fn briefly<T: Send + 'static>(
+        &self,
+        tenant: &str,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T, ApiError> {
+        let share = self.share(tenant);
+        let _thread = share.threads.acquire().await;
+        humbly(work).await.map_err(refusal)
     }
 
     /// Does `work` in a [`Self::room`]. It is stopped if the caller leaves, and begun again if it is evicted.
@@ -223,26 +253,6 @@ impl Calculators {
             all.pop_front();
         }
     }
-}
-
-/// Bounds a compiler's memory and CPU time.
-#[cfg(target_os = "linux")]
-fn confine(child: &Child, bytes: u64) -> std::io::Result<()> {
-    use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
-    for (resource, most) in
-        [(Resource::Data, bytes), (Resource::Cpu, COMPILING_SECONDS), (Resource::Core, 0)]
-    {
-        let Rlimit { current, maximum } = getrlimit(resource);
-        let current = Some(current.map_or(most, |it| it.min(most)));
-        prlimit(Some(Pid::from_child(child)), resource, Rlimit { current, maximum })?;
-    }
-    Ok(())
-}
-
-/// Only Linux lets one process set another's limits.
-#[cfg(not(target_os = "linux"))]
-fn confine(_: &Child, _: u64) -> std::io::Result<()> {
-    Ok(())
 }
 
 /// Runs `work` on a thread of low priority, which the threads that it starts inherit.

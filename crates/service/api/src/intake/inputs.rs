@@ -1,9 +1,10 @@
-//! Batches that come as JSON inputs. Their witnesses are calculated here, and sliced from memory.
+//! Batches that come as JSON inputs. Without a statement their witnesses are calculated here, and
+//! sliced from memory.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::{TryFutureExt, future::ready};
+use futures::{StreamExt, TryFutureExt, future::ready, stream};
 use shardproof_calculator::{Error, Input, MAX_BYTES};
 use shardproof_circuit::{Digest, Witness};
 use shardproof_coordinator::records::{CalculatorRecord, Statement};
@@ -13,8 +14,10 @@ use shardproof_protocol::api::{
 };
 use shardproof_prover::CutKey;
 use shardproof_slicing::{Stop, blocking};
+use shardproof_verifier::{Fr, parse_public};
 
 use super::calculators::refusal;
+use super::lots::Stated;
 use super::plain::{first_flaw, outgrown, shard};
 use super::submission::{pushed_out, uncalculated};
 use super::unstated::Unstated;
@@ -31,6 +34,8 @@ pub(super) struct Call {
     deadline_s: Option<u64>,
     /// Of the calculator and the inputs.
     digest: Digest,
+    /// The public inputs, if the tenant states them.
+    public: Option<Vec<Fr>>,
 }
 
 impl Intake {
@@ -53,12 +58,14 @@ impl Intake {
     }
 
     /// A whole batch from one body of JSON, whose share of memory is `held` until the work ends.
+    /// With its `public` inputs, workers calculate it.
     pub async fn submit_inputs(
         self: &Arc<Self>,
         tenant: String,
         batch: u64,
         circuit: Digest,
         deadline_s: Option<u64>,
+        public: Option<Vec<String>>,
         (json, held): (Bytes, impl Send + 'static),
     ) -> Result<JobStatus, ApiError> {
         let leader = self.node.leader()?;
@@ -75,7 +82,8 @@ impl Intake {
                 "a batch of this circuit has 1 to {most} inputs, not {given}"
             )));
         }
-        let call = Call { epoch: leader.epoch, tenant, batch, circuit, deadline_s, digest };
+        let public = public.map(|it| parse_public(&it)).transpose().map_err(bad_request)?;
+        let call = Call { epoch: leader.epoch, tenant, batch, circuit, deadline_s, digest, public };
         let (intake, name) = (self.clone(), call.clone());
         let work = async move {
             let _held = held;
@@ -88,16 +96,24 @@ impl Intake {
     async fn calculate(
         &self,
         leader: Leader,
-        Call { ref tenant, batch, circuit, deadline_s, digest, .. }: Call,
+        call: Call,
         key: Arc<CutKey>,
         record: CalculatorRecord,
         inputs: Vec<Input>,
     ) -> Result<JobStatus, ApiError> {
+        let Call { ref tenant, batch, circuit, deadline_s, digest, .. } = call;
         leader.may_calculate(tenant, batch).await?;
-        let (count, file) = (inputs.len() as u16, leader.calculator_file(record));
-        let calculator = self.calculators.compiled(tenant, record.digest, file).await?;
-        let (witnesses, room) = match self.calculators.calculate(tenant, calculator, inputs).await?
-        {
+        let (count, calculators, node) = (inputs.len() as u16, &self.calculators, &self.node);
+        if let Some(public) = &call.public {
+            let fill = |upload| async move {
+                let (upload, inputs) = (&upload, &inputs);
+                Stated { upload, calculators, node, record, inputs, public, digest }.witness().await
+            };
+            return self.through_upload(leader, &call, key, count, public.clone(), fill).await;
+        }
+        let file = leader.calculator_file(record);
+        let calculator = calculators.compiled(tenant, record.digest, file).await?;
+        let made = match calculators.calculate(tenant, calculator, inputs).await? {
             Err(Error::Failed { input, reason }) => {
                 let (failure, witnesses) = (uncalculated(input as u16, count, &reason), count);
                 let unstated = Unstated { batch, circuit, witnesses, deadline_s, digest, failure };
@@ -105,19 +121,36 @@ impl Intake {
             }
             calculated => calculated.map_err(refusal)?,
         };
-        let public = witnesses.iter().map(|it| it.public(key.verifying.public_inputs as u32));
+        let public = made.witnesses.iter().map(|it| it.public(key.verifying.public_inputs as u32));
         let public = public.collect::<Result<Vec<_>, _>>().map_err(bad_request)?.concat();
-        let info = UploadInfo { batch, statement: Statement::new(circuit, count, &public), key };
+        let fill = |upload| async move {
+            let bad = slice(&upload, &Vec::from_iter(0..count), &made.witnesses, digest).await;
+            discard(node, made);
+            Ok(bad?.unwrap_or_else(|| SlicedWitness::Slices(upload.stored())))
+        };
+        self.through_upload(leader, &call, key, count, public, fill).await
+    }
+
+    /// Opens an upload that nobody is told of, has it filled, and submits it.
+    async fn through_upload<F: Future<Output = Result<SlicedWitness, ApiError>>>(
+        &self,
+        leader: Leader,
+        &Call { ref tenant, batch, circuit, deadline_s, .. }: &Call,
+        key: Arc<CutKey>,
+        witnesses: u16,
+        public: Vec<Fr>,
+        fill: impl FnOnce(Upload) -> F,
+    ) -> Result<JobStatus, ApiError> {
+        let statement = Statement::new(circuit, witnesses, &public);
+        let info = UploadInfo { batch, statement, key };
         let id = match self.open_under(&leader, tenant, &info, public.clone(), deadline_s).await? {
             Opened::Job(job) => return Ok(*job),
             Opened::Upload(id) => id,
         };
         let upload = self.track(leader, tenant, id, info);
-        // Nobody has been told the id, so nobody could resume.
         self.forget(id);
-        let sliced = slice(&upload, &witnesses, digest).await;
-        discard(&self.node, (witnesses, room));
-        let job = ready(sliced).and_then(|sliced| self.submit(&upload, public, sliced)).await;
+        let job =
+            fill(upload.clone()).and_then(|sliced| self.submit(&upload, public, sliced)).await;
         if job.is_err() {
             upload.leader.abandon(id).await?;
         }
@@ -125,18 +158,24 @@ impl Intake {
     }
 }
 
-async fn slice(
+/// Stores the slices of `witnesses`, whose `numbers` rise. Returns the flaw of one, if there is any.
+pub(super) async fn slice(
     upload: &Upload,
+    numbers: &[u16],
     witnesses: &[Witness],
     digest: Digest,
-) -> Result<SlicedWitness, ApiError> {
-    let shard = |chunk| shard(upload, chunk);
-    let slices = upload.allowance.slicer.batch(&upload.key, (0, witnesses), ready, shard);
-    match upload.store_all(slices, drop).await {
-        Ok(()) => Ok(SlicedWitness::Slices(upload.stored())),
+) -> Result<Option<SlicedWitness>, ApiError> {
+    let (shard, mut rest, mut runs) = (|chunk| shard(upload, chunk), witnesses, Vec::new());
+    for run in numbers.chunk_by(|one, next| one + 1 == *next) {
+        let own = rest.split_off(..run.len()).expect("each has a number");
+        runs.push(upload.allowance.slicer.batch(&upload.key, (run[0], own), ready, shard));
+    }
+    match upload.store_all(stream::iter(runs).flatten().boxed(), drop).await {
+        Ok(()) => Ok(None),
         Err(Stop::Flawed { witness, flaw }) => {
-            let flaw = first_flaw(upload, witnesses[usize::from(witness)].clone(), flaw).await?;
-            Ok(SlicedWitness::Bad { digest, witness, flaw })
+            let wrong = witnesses[numbers.partition_point(|&it| it < witness)].clone();
+            let flaw = first_flaw(upload, wrong, flaw).await?;
+            Ok(Some(SlicedWitness::Bad { digest, witness, flaw }))
         }
         Err(Stop::Outgrown { alone }) => Err(outgrown(alone)),
         Err(Stop::Other(error)) => Err(error),

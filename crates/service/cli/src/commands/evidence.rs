@@ -3,7 +3,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use serde_json::json;
 use shardproof_circuit::Digest;
-use shardproof_protocol::Evidence;
+use shardproof_protocol::try_bundle;
 
 use crate::output::{Outcome, Output};
 use crate::{files, service::Service};
@@ -43,9 +43,8 @@ pub fn run(args: Args, output: Output) -> Result<Outcome> {
 }
 
 fn verify(bundle: &Path, output: Output) -> Result<Outcome> {
-    let read = || anyhow::Ok(Evidence::from_bytes(&std::fs::read(bundle)?)?);
-    let evidence = read().with_context(|| format!("cannot read {}", bundle.display()))?;
-    match evidence.verify() {
+    let read = || anyhow::Ok(try_bundle(&std::fs::read(bundle)?)?);
+    match read().with_context(|| format!("cannot read {}", bundle.display()))? {
         Ok(verdict) => output.yes(
             json!({
                 "valid": true,

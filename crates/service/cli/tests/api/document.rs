@@ -146,6 +146,11 @@ async fn every_operation_succeeds_as_documented() {
         service.get("alice", &format!("/v1/circuits/{sum}/{part}")).await.ok();
     }
     service.call("alice", &format!("PUT /v1/batches/4/inputs?circuit={sum}"), "{}").await.ok();
+    let stated = r#"{"public": ["0"], "inputs": [{}]}"#;
+    service
+        .call("alice", &format!("PUT /v1/batches/4/stated-inputs?circuit={sum}"), stated)
+        .await
+        .ok();
     service.call("alice", &format!("DELETE /v1/circuits/{sum}"), "").await.ok();
     service.get("alice", "/v1/uploads").await.ok();
     service.call("alice", &format!("DELETE {upload}"), "").await.ok();

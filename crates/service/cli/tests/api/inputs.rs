@@ -17,7 +17,7 @@ use crate::service::{OURS, SMALL, Service, Shape, by, eventually};
 const TERMS: u32 = 100;
 
 /// The sum is `first + 99`.
-fn input(first: impl Into<Value>) -> Value {
+pub fn input(first: impl Into<Value>) -> Value {
     json!({ "in": [first.into(), vec![1; TERMS as usize - 1]] })
 }
 

@@ -30,6 +30,7 @@ mod lone;
 #[path = "../common/lookup_circuit.rs"]
 mod lookup_circuit;
 mod lookups;
+mod lots;
 mod mending;
 mod metadata_files;
 mod narrow_link;

@@ -28,7 +28,12 @@ pub(super) fn message(
     is_new: &[bool],
 ) -> pb::ToWorker {
     let mut enclosed = Vec::new();
-    if let Order::Assign { sources, .. } | Order::Prefetch { sources } = &mut order {
+    let sources = match &mut order {
+        Order::Assign { sources, .. } | Order::Prefetch { sources } => Some(sources),
+        Order::Calculate(commission) => Some(&mut commission.sources),
+        _ => None,
+    };
+    if let Some(sources) = sources {
         let mut room = ENCLOSED_BYTES;
         let enclose = |(source, &is_new): (&Source, _)| {
             let fits = is_new && source.bytes <= room;

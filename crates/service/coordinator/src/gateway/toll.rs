@@ -49,6 +49,7 @@ impl Toll {
 
     pub fn ordered(&self, order: &Order) {
         let (inputs, answer_bytes) = match order {
+            Order::Calculate(it) => (it.sources.len() as u64, MAX_REPORT_BYTES as u64),
             Order::Assign { sources, .. } => (sources.len() as u64, MAX_REPORT_BYTES as u64),
             Order::Prefetch { sources } => (sources.len() as u64, 0),
             Order::Ping => (0, 0),

@@ -5,14 +5,14 @@ use std::collections::BTreeMap;
 use futures::future::try_join_all;
 use shardproof_accountable::{Line, Part};
 use shardproof_protocol::{
-    Identity, SignedReceipt,
+    Identity, Lot, SignedReceipt,
     api::{Credit, Receipt, ReceiptLine, WorkerReceipt},
 };
 
 use crate::{
     Workshop, keys,
     proving::tasks::{Account, Done, Issued, Sign},
-    records::{ReceiptRecord, Stored},
+    records::{Calculated, ReceiptRecord, Stored},
     setback::Setback,
     storing::{StoredJournal, StoredValue},
 };
@@ -39,6 +39,22 @@ pub(super) async fn draft(task: &Account, shop: &Workshop) -> Result<Done, Setba
             credit,
         });
     }
+    let (plan, barriers) = (record.plan(), record.plan().barriers().len() as u32);
+    let mut steps = Vec::from_iter(plan.barriers().iter().map(|barrier| barrier.name.into()));
+    let mut costs = plan.usual_costs();
+    // They came first, and are listed last so that every barrier keeps its number.
+    if let Some(Calculated { cost, lots }) = &record.calculated {
+        steps.push(Lot::STEP.into());
+        costs.push(*cost);
+        let line = |&first: &u16| ReceiptLine {
+            chunk: first.into(),
+            barrier: barriers,
+            credit: Credit::Used,
+        };
+        for (&worker, own) in lots {
+            lines.entry(worker).or_default().extend(own.iter().map(line));
+        }
+    }
     Ok(Done::Drafted(Box::new(Receipt {
         cell: shop.cell,
         tenant: record.tenant.clone(),
@@ -46,8 +62,8 @@ pub(super) async fn draft(task: &Account, shop: &Workshop) -> Result<Done, Setba
         run: task.run,
         proved: record.is_proved(),
         chunk_rows: (record.outline.stacking.group_size() as u64) << record.outline.log_chunk,
-        steps: record.plan().barriers().iter().map(|barrier| barrier.name.into()).collect(),
-        costs: record.plan().usual_costs(),
+        steps,
+        costs,
         workers: lines.into_iter().map(|(worker, lines)| WorkerReceipt { worker, lines }).collect(),
         ..Receipt::default()
     })))

@@ -183,7 +183,7 @@ fn spec(task: &Audit, key: &[u8], upload: Id) -> Result<RunSpec, Setback> {
     let RunInputs { circuit, cut, .. } = inputs;
     let key = Arc::new(CutKey::from_bytes(key).map_err(Setback::lost)?);
     let (job, witnesses) = (JobName { tenant, batch, run: task.run }, outline.stacking.witnesses);
-    Ok(RunSpec { job, circuit, cut, key, witnesses, statement, upload })
+    Ok(RunSpec { job, circuit, cut, key, witnesses, statement, upload, calculated: None })
 }
 
 /// Each worker's lines that need a sample, or all of its lines if none does. Those workers come last,

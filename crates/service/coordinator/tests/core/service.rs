@@ -131,7 +131,7 @@ impl Service {
                 },
                 Action::Order(session, order) => self.obey(session, order, script),
                 Action::Run(task) => self.tasks.push_back(task),
-                Action::Archive(_) | Action::Changed(_) => {}
+                Action::Archive(_) | Action::Changed(_) | Action::LotEnded(..) => {}
             }
         }
         for task in std::mem::take(&mut self.tasks) {

@@ -97,6 +97,7 @@ impl Trial {
         let key = cut.key.clone();
         Self {
             spec: RunSpec {
+                calculated: None,
                 job: job(),
                 circuit: CIRCUIT,
                 cut: Digest::of(&cut_key),

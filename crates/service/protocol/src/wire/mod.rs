@@ -103,3 +103,5 @@ fn digest(bytes: Vec<u8>) -> Result<Digest, Status> {
 fn out_of_turn() -> Status {
     Status::invalid_argument("a message is unknown, incomplete or out of turn")
 }
+
+const _: () = assert!(crate::Commission::MAX_ANSWER_BYTES + (1 << 10) <= MAX_REPORT_BYTES);

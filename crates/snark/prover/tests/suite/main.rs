@@ -5,6 +5,7 @@ mod chunk_function;
 mod codecs;
 mod commitment;
 mod derivation;
+mod examiner;
 mod hostile;
 mod keys;
 mod localization;

@@ -64,9 +64,15 @@ pub enum Behaviour {
     Mute,
     /// Answers though the request is cancelled, or its run ends. So its lie is told however late.
     Insist,
+    /// A lot with one bit changed.
+    FalseLot,
+    /// For each lot, the answer to its first: a witness of another statement.
+    StaleLot,
+    /// Compiles calculators, and answers no lot.
+    SitOnLots,
 }
 
-const NAMES: [(&str, Behaviour); 28] = [
+const NAMES: [(&str, Behaviour); 31] = [
     ("honest", Behaviour::Honest),
     ("lie:wires", Behaviour::Lie(Step::Wires)),
     ("lie:lanes", Behaviour::Lie(Step::Lanes)),
@@ -95,6 +101,9 @@ const NAMES: [(&str, Behaviour); 28] = [
     ("mute", Behaviour::Mute),
     ("just-late", Behaviour::JustLate),
     ("insist", Behaviour::Insist),
+    ("false-lot", Behaviour::FalseLot),
+    ("stale-lot", Behaviour::StaleLot),
+    ("sit-on-lots", Behaviour::SitOnLots),
 ];
 
 impl Behaviour {

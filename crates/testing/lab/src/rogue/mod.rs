@@ -29,7 +29,7 @@ use crate::faults::Seat;
 pub use anchor::ACCOMPLICE;
 pub use behaviour::Behaviour;
 use lies::{
-    Forgery, cancelling, false_refusal, false_selectors, garbage, malformed, one_value,
+    Forgery, cancelling, false_lot, false_refusal, false_selectors, garbage, malformed, one_value,
     other_witness, stale, two_answers, zero_helper,
 };
 pub use log::{Event, Log, Record, read_log, read_logs};
@@ -66,6 +66,7 @@ pub struct Rogue {
     insistence: insistence::Insistence,
     silent: bool,
     past: stale::Past,
+    lots: false_lot::Forger,
     doubles: other_witness::Doubles,
     cancelled_in: BTreeSet<Id>,
     nerve: just_late::Nerve,
@@ -128,6 +129,10 @@ impl Logic for Rogue {
             for action in self.core.handle(now, event) {
                 match action {
                     Action::Compute(task) => out.push(Action::Compute(self.rig(now, task))),
+                    Action::Calculate(mut calculation) => {
+                        self.lots.rig(&self.script.standing(), &mut calculation);
+                        out.push(Action::Calculate(calculation));
+                    }
                     Action::Report(Report::Reply(reply)) => self.deliver(now, reply, worked),
                     Action::Report(Report::Pong) => {
                         let delay = self.pong_delay();
@@ -173,6 +178,7 @@ impl Rogue {
             insistence: Default::default(),
             silent: false,
             past: Default::default(),
+            lots: Default::default(),
             doubles: Default::default(),
             cancelled_in: BTreeSet::new(),
             nerve: Default::default(),
@@ -240,6 +246,10 @@ impl Rogue {
                 let spoiling = self.plans.values().filter(|plan| plan.has(Behaviour::Spoiler));
                 let runs: BTreeSet<_> = spoiling.map(|plan| plan.request.job.run).collect();
                 runs.into_iter().for_each(|run| self.pact.dismissed(self.me(), run));
+            }
+            Order::Calculate(commission) => {
+                let sits = self.script.standing().contains(&Behaviour::SitOnLots);
+                return !sits || commission.lot.witnesses == 0;
             }
             Order::Prefetch { .. } | Order::Move { .. } | Order::Ping => {}
         }

@@ -27,7 +27,8 @@ pub struct Conduct {
     /// One or more, separated by commas: honest, lie:STEP (wires, helper, rounds, table, fold, open),
     /// other-witness, zero-helper, cancel-up, cancel-down, false-refusal, stale,
     /// two-answers, malformed, lie-then-silent, garbage, grab, spoiler, sleeper, wait:MS, far:MS,
-    /// slow:FACTOR, just-late, staircase:INDEX/FLEET, understate, rejoin, anchor, mute, insist.
+    /// slow:FACTOR, just-late, staircase:INDEX/FLEET, understate, rejoin, anchor, mute, insist,
+    /// false-lot, stale-lot, sit-on-lots.
     #[arg(long, value_delimiter = ',', default_value = "honest")]
     behaviour: Vec<Behaviour>,
     /// A file that replaces --behaviour while it is not empty. It is read for each request.

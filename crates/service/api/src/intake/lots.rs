@@ -1,0 +1,221 @@
+//! Batches that come as inputs and a statement. Workers calculate their witnesses, in lots.
+//!
+//! Each answer is examined before it is stored, so the upload gets only true slices, and its job is
+//! like any other. What no worker has answered is calculated here, and only that can fail the job.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
+use shardproof_calculator::{Error, Input};
+use shardproof_circuit::Digest;
+use shardproof_coordinator::keys;
+use shardproof_coordinator::records::{Calculated, CalculatorRecord};
+use shardproof_protocol::api::{ApiError, Flaw, SliceName, SlicedWitness};
+use shardproof_protocol::{Address, Commission, JobName, Lot, Reply, Source};
+use shardproof_prover::Examiner;
+use shardproof_slicing::{Slice, Stop, blocking};
+use shardproof_verifier::Fr;
+
+use super::calculators::{Calculators, refusal};
+use super::inputs::slice;
+use super::pilots::{Name, Pilot, may_fit};
+use super::upload::Upload;
+use super::{bad_request, discard, store_error};
+
+/// A batch whose upload is open.
+#[derive(Clone, Copy)]
+pub(super) struct Stated<'a> {
+    pub upload: &'a Upload,
+    pub calculators: &'a Arc<Calculators>,
+    pub node: &'a shardproof_coordinator::Node,
+    pub record: CalculatorRecord,
+    pub inputs: &'a [Input],
+    pub public: &'a [Fr],
+    /// Of the calculator and the inputs.
+    pub digest: Digest,
+}
+
+impl Stated<'_> {
+    /// Stores all the batch's slices, or finds an input that gives none.
+    pub async fn witness(&self) -> Result<SlicedWitness, ApiError> {
+        let (mut left, pilots) =
+            (Vec::from_iter(0..self.upload.witnesses), &self.calculators.pilots);
+        if self.may_fit()
+            && pilots.get(&self.name()).is_none()
+            && let Some(bad) = self.calculate_here(&[left.remove(0)]).await?
+        {
+            return Ok(bad);
+        }
+        let mut owed = None;
+        if let Some(pilot) = pilots.get(&self.name())
+            && let Some(size) = pilot.lot_size(self.inputs.len(), self.longest_input())
+        {
+            let tab = self.upload.leader.open_tab(&self.upload.tenant, self.upload.id);
+            owed = Some((tab, self.share_out(&pilot, size, &mut left).await?));
+        }
+        if !left.is_empty()
+            && let Some(bad) = self.calculate_here(&left).await?
+        {
+            return Ok(bad);
+        }
+        if let Some((tab, answered)) = owed {
+            tab.close(answered).await;
+        }
+        Ok(SlicedWitness::Slices(self.upload.stored()))
+    }
+
+    fn may_fit(&self) -> bool {
+        may_fit(&self.upload.key, self.record.bytes)
+    }
+
+    fn name(&self) -> Name {
+        (self.upload.tenant.clone(), self.upload.circuit, self.record.digest)
+    }
+
+    fn stated(&self, first: u16, count: usize) -> &[Fr] {
+        let each = self.upload.key.verifying.public_inputs;
+        &self.public[usize::from(first) * each..][..count * each]
+    }
+
+    /// What one witness adds to an order, at most.
+    fn longest_input(&self) -> usize {
+        let json = self.inputs.iter().map(|input| input.json().len() + 1).max();
+        json.unwrap_or(1) + size_of_val(self.stated(0, 1))
+    }
+
+    /// Has workers calculate the consecutive witnesses that are `left`, and leaves those that they do not.
+    async fn share_out(
+        &self,
+        pilot: &Pilot,
+        size: u8,
+        left: &mut Vec<u16>,
+    ) -> Result<Calculated, ApiError> {
+        let all = std::mem::take(left);
+        let (leader, parts) = (&self.upload.leader, all.chunks(size.into()));
+        let lots = Vec::from_iter(parts.clone().map(|part| Arc::new(self.commission(part))));
+        let replies = leader.offer_lots(lots.clone(), pilot.patience(size)).await?;
+        let taken = lots.into_iter().zip(replies).map(|(lot, reply)| async move {
+            let Some(reply) = reply.await? else { return Ok(None) };
+            self.take(pilot.examiner.clone(), lot, reply).await
+        });
+        let workers = try_join_all(Vec::from_iter(taken)).await?;
+        let mut lots = BTreeMap::<_, Vec<_>>::new();
+        for (part, worker) in parts.zip(workers) {
+            match worker {
+                Some(worker) => lots.entry(worker).or_default().push(part[0]),
+                None => left.extend(part),
+            }
+        }
+        Ok(Calculated { cost: pilot.cost(size).as_micros() as u64, lots })
+    }
+
+    fn commission(&self, part: &[u16]) -> Commission {
+        let (Upload { id, tenant, batch, key, .. }, first) = (self.upload, part[0]);
+        let own = &self.inputs[first.into()..][..part.len()];
+        let inputs = Bytes::from(serde_json::to_vec(own).expect("they are JSON"));
+        let CalculatorRecord { digest, bytes, .. } = self.record;
+        let [file, _] = self.record.blobs();
+        let shards = key.chunks.iter().map(|it| Source {
+            digest: it.shard,
+            key: keys::key(it.shard),
+            bytes: it.shard_bytes,
+        });
+        let lot = Lot {
+            job: JobName { tenant: tenant.clone(), batch: *batch, run: *id },
+            first,
+            witnesses: part.len() as u8,
+            calculator: digest,
+            inputs: Digest::of(&inputs),
+            shards: key.chunks.iter().map(|it| it.shard).collect(),
+            public: self.stated(first, part.len()).to_vec(),
+        };
+        let sources = [Source { digest, key: file, bytes }].into_iter().chain(shards).collect();
+        Commission { lot, inputs, sources }
+    }
+
+    /// Stores a true reply's slices and returns its worker. A false one convicts.
+    async fn take(
+        &self,
+        examiner: Arc<Examiner>,
+        commission: Arc<Commission>,
+        reply: Reply,
+    ) -> Result<Option<Address>, ApiError> {
+        let (leader, calculators) = (self.upload.leader.clone(), self.calculators.clone());
+        let (worker, first, chunks) = (reply.worker(), commission.lot.first, examiner.chunks());
+        // In a task of its own, so that the caller's leaving frees no liar.
+        let examined = tokio::spawn(async move {
+            let (own, answer) = (commission.clone(), reply.answer().clone());
+            let examine = move || own.lot.examine(&examiner, &answer);
+            let slices = calculators.briefly(&commission.lot.job.tenant, examine).await?;
+            if slices.is_none() {
+                leader.convict(commission.lot.clone(), reply).await?;
+            }
+            Ok::<_, ApiError>(slices)
+        });
+        let Some(slices) = examined.await.map_err(store_error)?? else { return Ok(None) };
+        let named = slices.into_iter().enumerate().map(move |(at, bytes)| {
+            let (witness, chunk) = (first + (at / chunks) as u16, (at % chunks) as u32);
+            Ok(Slice { name: SliceName::of(chunk, witness, &bytes), bytes })
+        });
+        match self.upload.store_all(stream::iter(named).boxed(), drop).await {
+            Err(Stop::Other(error)) => Err(error),
+            _ => Ok(Some(worker)),
+        }
+    }
+
+    /// Stores the slices of these witnesses, whose numbers rise, or returns what is wrong with one.
+    async fn calculate_here(&self, numbers: &[u16]) -> Result<Option<SlicedWitness>, ApiError> {
+        let (Self { upload, calculators, record, digest, .. }, count) = (*self, numbers.len());
+        let bad = |at: usize, reason| {
+            let flaw = Flaw::Uncalculated { reason };
+            Ok(Some(SlicedWitness::Bad { digest, witness: numbers[at], flaw }))
+        };
+        let file = upload.leader.calculator_file(record);
+        let calculator = calculators.compiled(&upload.tenant, record.digest, file).await?;
+        let inputs = numbers.iter().map(|&it| self.inputs[usize::from(it)].clone()).collect();
+        let made = match calculators.calculate(&upload.tenant, calculator, inputs).await? {
+            Err(Error::Failed { input, reason }) => return bad(input, reason),
+            made => made.map_err(refusal)?,
+        };
+        for (at, witness) in made.witnesses.iter().enumerate() {
+            let stated = self.stated(numbers[at], 1);
+            let found = witness.public(stated.len() as u32).map_err(bad_request)?;
+            if let Some(place) = (0..stated.len()).find(|&it| found[it] != stated[it]) {
+                let (found, stated) = (found[place], stated[place]);
+                return bad(
+                    at,
+                    format!("its public value {place} is {found}, not the stated {stated}"),
+                );
+            }
+        }
+        let (flawed, time) = (slice(upload, numbers, &made.witnesses, digest).await, made.time);
+        discard(self.node, made);
+        if matches!(flawed, Ok(None)) && self.may_fit() {
+            self.measured(numbers[0], time / count as u32).await?;
+        }
+        flawed
+    }
+
+    /// Every calculation here is a new pilot, so a calculator that has become slower is paid as such.
+    async fn measured(&self, witness: u16, time: std::time::Duration) -> Result<(), ApiError> {
+        let (Upload { key, leader, .. }, pilots) = (self.upload, &self.calculators.pilots);
+        let examiner = match pilots.get(&self.name()) {
+            Some(pilot) => Some(pilot.examiner),
+            None => {
+                let read = key.chunks.iter().map(|it| it.shard).collect::<Vec<_>>();
+                let read = stream::iter(read).then(|shard| leader.shop.key(shard));
+                let shards: Vec<_> = read.try_collect().await.map_err(store_error)?;
+                blocking(move || Examiner::new(&shards).map(Arc::new)).await
+            }
+        };
+        let own = self.upload.stored().into_iter().filter(|name| name.witness == witness);
+        let bytes = own.map(|name| name.bytes).sum();
+        examiner
+            .into_iter()
+            .for_each(|it| pilots.keep(self.name(), Pilot::new(it, key, time, bytes)));
+        Ok(())
+    }
+}
