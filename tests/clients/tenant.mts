@@ -29,7 +29,10 @@ if (task === "register") {
   const wrong = await client.submitInputs(id, 3, [{ secret: [1, 2] }]);
   await fails(NotPublished, "Too many values for input signal secret", client.proof(wrong));
   const job = await client.submitInputs(id, 3, ["inputs", { recipient: 2n ** 70n, secret: 1, fee: 2, nonce: 3 }]);
-  await client.proof(job);
+  const stated = (await client.proof(job)).public.slice(0, 4);
+  await fails(NotPublished, "not the stated", client.proof(await client.submitInputs(id, 4, ["inputs/10.json"], { public: stated })));
+  const again = await client.submitInputs(id, 4, ["inputs/9.json"], { public: stated.map(BigInt) });
+  assert.deepEqual((await client.proof(again)).public, stated);
   await client.call("POST", "/v1/uploads", {}, { batch: 9, circuit: id, public: ["1", "1", "1", "1"] });
   await fails(Refused, "in use by upload", client.retire(id));
   for (const upload of await client.openUploads()) await client.deleteUpload(upload.id);

@@ -91,6 +91,7 @@ mod tests {
             StoreConfig::embedded(dir.path()).open().await.unwrap().0.lead("").await.unwrap();
         let [outer, inner, over] = [1, 2, 3].map(|byte| Id([byte; 16]));
         let record = |run| RunRecord {
+            calculated: None,
             tenant: "alice".into(),
             batch: 0,
             first_receipt: 0,
