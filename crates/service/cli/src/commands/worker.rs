@@ -47,6 +47,12 @@ pub struct Args {
     /// the notice that its machine gets.
     #[arg(long, env = "SHARDPROOF_NOTICE", default_value_t = 20)]
     notice: u32,
+    // It keeps tenants' code off the machine. Off, since a worker then loses the pay for lots, and the
+    // leader does their work. Turn it on where Wasmtime's sandbox is not enough. See
+    // journal/calculators-on-the-fleet.md.
+    /// Calculate no witnesses, and so run no WebAssembly of tenants.
+    #[arg(long, env = "SHARDPROOF_NO_CALCULATORS")]
+    no_calculators: bool,
 }
 
 impl Args {
@@ -82,6 +88,8 @@ pub fn run_wrapped<L: Logic>(
         keep_ticket(Counter::new(market)?, worker, file.clone())?;
         args.ticket = Some(file);
     }
+    let refuses = args.no_calculators;
+    let wrap = |core: Core| wrap(if refuses { core.without_calculators() } else { core });
     match run_process(args.prepare_process(1), wrap)? {
         Departure::Drained => output.yes(json!({ "banned": false }), "the worker has left"),
         Departure::Banned(reason) => {

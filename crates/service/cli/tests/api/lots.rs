@@ -83,7 +83,10 @@ fn paid_for_lots(receipt: &Receipt) -> BTreeSet<Address> {
 
 #[tokio::test]
 async fn workers_are_paid_for_true_lots_and_convicted_for_false_ones() {
-    let fleet = [vec![Role::Worker], rogue("false-lot"), rogue("stale-lot")].concat();
+    let refuser =
+        Role::Rogue(["--behaviour=false-lot", "--no-calculators"].map(String::from).into());
+    let fleet =
+        [vec![Role::Worker], rogue("false-lot"), rogue("stale-lot"), vec![refuser]].concat();
     let mut stream = Stream::start(fleet).await;
     let (liars, mut paid) = ([stream.worker(1), stream.worker(2)], BTreeSet::new());
     eventually("two verdicts and a paid lot", async || {

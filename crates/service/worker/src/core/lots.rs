@@ -9,7 +9,7 @@ use shardproof_calculator::{Calculator, Interest};
 use shardproof_circuit::Digest;
 use shardproof_protocol::{Commission, Dropped, Identity, Report, Source, WrongInput};
 
-use super::{FETCHES_AT_ONCE, Limits, shelf::Shelf, weighed::Weighed};
+use super::{FETCHES_AT_ONCE, shelf::Shelf, weighed::Weighed};
 use crate::{Action, Calculated, Calculation, Item};
 
 /// A leader gives a worker one for each thread, and one to compile.
@@ -20,7 +20,8 @@ const COMPILING_BYTES: u64 = 256 << 20;
 const COMPILING_A_WASM_BYTE: u64 = 64;
 
 pub(super) struct Lots {
-    limits: Limits,
+    /// The worker's own, of which lots take a part.
+    limit: u64,
     held: Vec<Held>,
     compiled: Weighed<Digest, Calculator>,
 }
@@ -70,13 +71,13 @@ fn calculating_bytes(calculator: &Calculator, shards: &[Source]) -> u64 {
 }
 
 impl Lots {
-    pub fn new(limits: Limits) -> Self {
-        Self { limits, held: Vec::new(), compiled: Weighed::new() }
+    pub fn new(limit: u64) -> Self {
+        Self { limit, held: Vec::new(), compiled: Weighed::new() }
     }
 
     /// For all that run at once.
     fn room(&self) -> u64 {
-        self.limits.memory_bytes / 2
+        self.limit / 2
     }
 
     fn running(&self) -> impl Iterator<Item = &Held> {
@@ -104,7 +105,7 @@ impl Lots {
             _ => return out.push(dropped(digest, Dropped::InputUnavailable)),
         };
         let is_new = self.held.iter().all(|held| held.digest != digest);
-        if !is_new || bytes > self.room() || self.held.len() >= MAX_WAITING {
+        if !is_new || !(1..=self.room()).contains(&bytes) || self.held.len() >= MAX_WAITING {
             return out.push(dropped(digest, Dropped::Cancelled));
         }
         let (needs, stage) = (needs.to_vec(), Stage::Waiting(commission, compiled));
@@ -171,7 +172,7 @@ impl Lots {
             Ok((calculator, reply)) => {
                 let bytes = calculator.compiled_bytes() as u64;
                 self.compiled.insert(held.calculator, bytes, calculator);
-                self.compiled.shrink_to(self.limits.memory_bytes / 4);
+                self.compiled.shrink_to(self.limit / 4);
                 Action::Report(Report::Reply(reply))
             }
             Err(error) => {
