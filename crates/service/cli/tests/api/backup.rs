@@ -128,6 +128,29 @@ async fn a_witness_is_kept_until_a_slow_backup_has_it() {
     restores(service, embedded(service), 1).await;
 }
 
+/// The circuit is in the snapshot, and is retired before the backup reads its keys.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_retired_circuits_shards_are_kept_until_a_slow_backup_has_them() {
+    let site = OnS3::start(Shape { workers: 0, ..ARCHIVING }).await;
+    let (service, folder) = (&site.service, site.service.folder.path("backup"));
+    let blobs = site.config.open().await.unwrap().1;
+    let stored = async || blobs.list("keys").await.unwrap().len();
+    let (before, (is_reading, mut reading)) = (stored().await, tokio::sync::watch::channel(false));
+    let slow = shardproof_lab::damage::Meddler::before(&site.garage.address).await.unwrap();
+    slow.meddle(move |request| {
+        let is_first =
+            request.starts_with("GET /shardproof/keys/") && !is_reading.send_replace(true);
+        is_first.then_some(Meddling::Delay(Duration::from_secs(10)))
+    });
+    let retire = async {
+        reading.wait_for(|is_reading| *is_reading).await.unwrap();
+        service.alice.retire(service.circuit).await.unwrap();
+    };
+    let stores = Lone::config(&site.config.dir, &site.etcd.address, &slow.address);
+    tokio::join!(succeeds(&stores, "backup", "--out", &folder), retire);
+    eventually("their deletion", async || stored().await < before).await;
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_stopped_service_is_backed_up_too() {
     let service = Service::start(Shape { workers: 0, ..ARCHIVING }).await;

@@ -14,6 +14,7 @@ use tokio::sync::{Notify, RwLock, RwLockReadGuard};
 use tokio::time::{sleep, timeout};
 
 use super::{Leader, Result, reads::Read, unavailable};
+use crate::backup::key_hold;
 use crate::evidence::NamedKeys;
 use crate::ledger::{KeysInUse, Ledger, Retired};
 use crate::sources;
@@ -113,6 +114,10 @@ impl Leader {
         self.call(|_| ()).await?;
         term.await_mark().await?;
         term.check_owner().await?;
+        // A backup that begins after this finds the circuit retired.
+        if key_hold::is_held(&self.shop.blobs, self.shop.host.wall_clock()).await? {
+            return Ok(false);
+        }
         for cut in on_trial {
             spared.keys.extend(self.stored_key(cut).await?);
         }
