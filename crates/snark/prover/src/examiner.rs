@@ -9,10 +9,16 @@ use shardproof_circuit::Witness;
 use shardproof_verifier::Fr;
 
 use crate::chunk::values_of;
+use crate::derivation::across::Across;
 use crate::packing::Slice;
 use crate::{Carried, Shard, SliceError, gates, limits, slice};
 
-/// All the shards of a circuit, for examining one witness at a time.
+/// With fewer witnesses, most of a vector would be empty.
+const LEAST_ACROSS: usize = 3;
+/// A shard with more variables takes its witnesses one by one, which bounds the memory.
+const MAX_ACROSS: usize = 1 << 17;
+
+/// All the shards of a circuit.
 pub struct Examiner {
     shards: Vec<Shard>,
     /// The rising addresses of the variables that one chunk shares with an earlier one.
@@ -20,6 +26,9 @@ pub struct Examiner {
 }
 
 impl Examiner {
+    /// So many witnesses share a vector, and are far cheaper together than one by one.
+    pub const TOGETHER: usize = 8;
+
     /// `None` if a shard is malformed or too large for a chunk, or has a table of lookups.
     pub fn new(shards: &[impl AsRef<[u8]>]) -> Option<Self> {
         let decode = |bytes: &_| {
@@ -53,32 +62,56 @@ impl Examiner {
         self.shards.iter().map(next).collect()
     }
 
-    /// Whether these are the slices, by chunk, of a witness with these public inputs.
-    pub fn accepts(&self, public: &[Fr], slices: &[impl AsRef<[u8]>]) -> bool {
-        let mut seen = vec![None; self.shared.len()];
-        let mut fits = |shard: &Shard, bytes: &[u8]| {
-            let slice = Slice::from_bytes(bytes, shard.given.len(), shard.derivation.steps.len())?;
-            let (values, _) = values_of(shard, &slice)?;
-            gates::failures(shard, &values).next().is_none().then_some(())?;
-            let mut next = 0;
-            for &position in &shard.wired {
-                let (address, value) =
-                    (shard.variables[position as usize].address, values[position as usize]);
-                while self.shared.get(next).is_some_and(|&it| it < address) {
-                    next += 1;
+    /// Whether each list has the slices, by chunk, of a witness with the public inputs beside it.
+    pub fn accepts(&self, witnesses: &[(&[Fr], &[impl AsRef<[u8]>])]) -> bool {
+        witnesses.iter().all(|(_, slices)| slices.len() == self.shards.len())
+            && witnesses.chunks(Self::TOGETHER).all(|some| self.examine(some).is_some())
+    }
+
+    fn examine(&self, witnesses: &[(&[Fr], &[impl AsRef<[u8]>])]) -> Option<()> {
+        let mut seen = vec![vec![None; self.shared.len()]; witnesses.len()];
+        for (chunk, shard) in self.shards.iter().enumerate() {
+            let (given, steps) = (shard.given.len(), shard.derivation.steps.len());
+            let decode =
+                |(_, own): &(_, &[_])| Slice::from_bytes(AsRef::as_ref(&own[chunk]), given, steps);
+            let slices: Vec<_> = witnesses.iter().map(decode).collect::<Option<_>>()?;
+            let mut check = |at: usize, values: Vec<Fr>| {
+                gates::failures(shard, &values).next().is_none().then_some(())?;
+                self.is_wired(shard, &values, witnesses[at].0, &mut seen[at]).then_some(())
+            };
+            let gains = slices.len() >= LEAST_ACROSS && shard.variables.len() <= MAX_ACROSS;
+            match gains.then(|| Across::new(shard)).flatten() {
+                Some(across) => {
+                    (0..).zip(across.values(&slices)?).try_for_each(|(at, it)| check(at, it))
                 }
-                let expected = match public.get(address as usize - 1) {
-                    Some(&stated) => stated,
-                    None if self.shared.get(next) == Some(&address) => {
-                        *seen[next].get_or_insert(value)
-                    }
-                    None => continue,
-                };
-                (value == expected).then_some(())?;
+                None => {
+                    (0..).zip(&slices).try_for_each(|(at, it)| check(at, values_of(shard, it)?.0))
+                }
+            }?;
+        }
+        Some(())
+    }
+
+    /// `seen` has the value of each shared variable that an earlier chunk has.
+    fn is_wired(
+        &self,
+        shard: &Shard,
+        values: &[Fr],
+        public: &[Fr],
+        seen: &mut [Option<Fr>],
+    ) -> bool {
+        let mut next = 0;
+        shard.wired.iter().all(|&position| {
+            let (address, value) =
+                (shard.variables[position as usize].address, values[position as usize]);
+            while self.shared.get(next).is_some_and(|&it| it < address) {
+                next += 1;
             }
-            Some(())
-        };
-        slices.len() == self.shards.len()
-            && self.shards.iter().zip(slices).all(|(shard, it)| fits(shard, it.as_ref()).is_some())
+            match public.get(address as usize - 1) {
+                Some(&stated) => value == stated,
+                None if self.shared.get(next) != Some(&address) => true,
+                None => value == *seen[next].get_or_insert(value),
+            }
+        })
     }
 }

@@ -96,13 +96,23 @@ impl Lot {
 
     /// The slices in an answer, unless it is false. The worker, the leader and the judge all ask this.
     pub fn examine(&self, examiner: &Examiner, answer: &Bytes) -> Option<Vec<Bytes>> {
-        let (mut from, mut slices) = (Reader::new(answer), Vec::new());
-        let each = self.public.len().checked_div(self.witnesses.into()).unwrap_or(0);
-        for witness in 0..self.witnesses.into() {
-            let own = from.list(examiner.chunks(), read_field).ok()?;
-            examiner.accepts(&self.public[witness * each..][..each], &own).then_some(())?;
-            slices.extend(own.into_iter().map(|slice| answer.slice_ref(slice)));
+        Self::examine_all(examiner, &[(self, answer)])?.pop()
+    }
+
+    /// The same for several lots of one circuit, unless any answer is false.
+    pub fn examine_all(examiner: &Examiner, all: &[(&Self, &Bytes)]) -> Option<Vec<Vec<Bytes>>> {
+        let (chunks, mut witnesses) = (examiner.chunks(), Vec::new());
+        let split = |&(lot, answer): &(&Self, &Bytes)| {
+            let (mut from, count) = (Reader::new(answer), usize::from(lot.witnesses) * chunks);
+            let slices = from.list(count, |from| Ok(answer.slice_ref(read_field(from)?))).ok()?;
+            from.finish().ok().map(|()| slices)
+        };
+        let slices: Vec<_> = all.iter().map(split).collect::<Option<_>>()?;
+        for ((lot, _), slices) in all.iter().zip(&slices) {
+            let each = lot.public.len().checked_div(lot.witnesses.into()).unwrap_or(0);
+            let witness = |at| (&lot.public[at * each..][..each], &slices[at * chunks..][..chunks]);
+            witnesses.extend((0..usize::from(lot.witnesses)).map(witness));
         }
-        from.finish().ok().map(|()| slices)
+        examiner.accepts(&witnesses).then_some(slices)
     }
 }

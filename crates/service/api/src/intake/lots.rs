@@ -3,12 +3,12 @@
 //! Each answer is examined before it is stored, so the upload gets only true slices, and its job is
 //! like any other. What no worker has answered is calculated here, and only that can fail the job.
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::collections::{BTreeMap, BTreeSet};
+use std::{future::ready, ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use futures::future::try_join_all;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::stream::{self, FuturesUnordered};
+use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use shardproof_calculator::{Error, Input};
 use shardproof_circuit::Digest;
 use shardproof_coordinator::keys;
@@ -24,6 +24,11 @@ use super::inputs::slice;
 use super::pilots::{Name, Pilot, may_fit};
 use super::upload::Upload;
 use super::{bad_request, discard, store_error};
+
+/// A reply waits so long for others to be examined with.
+const GATHERING: Duration = Duration::from_millis(100);
+
+type Answered = (Arc<Commission>, Reply);
 
 /// A batch whose upload is open.
 #[derive(Clone, Copy)]
@@ -93,22 +98,22 @@ impl Stated<'_> {
         size: u8,
         left: &mut Vec<u16>,
     ) -> Result<Calculated, ApiError> {
-        let all = std::mem::take(left);
-        let (leader, parts) = (&self.upload.leader, all.chunks(size.into()));
-        let lots = Vec::from_iter(parts.clone().map(|part| Arc::new(self.commission(part))));
-        let replies = leader.offer_lots(lots.clone(), pilot.patience(size)).await?;
-        let taken = lots.into_iter().zip(replies).map(|(lot, reply)| async move {
-            let Some(reply) = reply.await? else { return Ok(None) };
-            self.take(pilot.examiner.clone(), lot, reply).await
-        });
-        let workers = try_join_all(Vec::from_iter(taken)).await?;
-        let mut lots = BTreeMap::<_, Vec<_>>::new();
-        for (part, worker) in parts.zip(workers) {
-            match worker {
-                Some(worker) => lots.entry(worker).or_default().push(part[0]),
-                None => left.extend(part),
-            }
+        let lots = left.chunks(size.into()).map(|part| Arc::new(self.commission(part)));
+        let (lots, patience) = (Vec::from_iter(lots), pilot.patience(size));
+        let ends = self.upload.leader.offer_lots(lots.clone(), patience).await?;
+        let replies =
+            lots.into_iter().zip(ends).map(|(lot, end)| end.map_ok(|it| Some((lot, it?))));
+        let replies = FuturesUnordered::from_iter(replies).filter_map(|it| ready(it.transpose()));
+        let together = Examiner::TOGETHER.div_ceil(size.into());
+        let groups = tokio_stream::StreamExt::chunks_timeout(replies.boxed(), together, GATHERING);
+        let taken = groups.map(|group| self.take(pilot.examiner.clone(), group));
+        let taken: Vec<_> = taken.buffer_unordered(usize::MAX).boxed().try_concat().await?;
+        let (mut lots, mut done) = (BTreeMap::<_, Vec<_>>::new(), BTreeSet::new());
+        for (worker, witnesses) in taken {
+            lots.entry(worker).or_default().push(witnesses.start);
+            done.extend(witnesses);
         }
+        left.retain(|witness| !done.contains(witness));
         Ok(Calculated { cost: pilot.cost(size).as_micros() as u64, lots })
     }
 
@@ -136,33 +141,27 @@ impl Stated<'_> {
         Commission { lot, inputs, sources }
     }
 
-    /// Stores a true reply's slices and returns its worker. A false one convicts.
+    /// Stores the slices of the true replies, and returns their workers and witnesses.
     async fn take(
         &self,
         examiner: Arc<Examiner>,
-        commission: Arc<Commission>,
-        reply: Reply,
-    ) -> Result<Option<Address>, ApiError> {
-        let (leader, calculators) = (self.upload.leader.clone(), self.calculators.clone());
-        let (worker, first, chunks) = (reply.worker(), commission.lot.first, examiner.chunks());
+        group: Vec<Result<Answered, ApiError>>,
+    ) -> Result<Vec<(Address, Range<u16>)>, ApiError> {
+        let (group, chunks) = (group.into_iter().collect::<Result<_, _>>()?, examiner.chunks());
         // In a task of its own, so that the caller's leaving frees no liar.
-        let examined = tokio::spawn(async move {
-            let (own, answer) = (commission.clone(), reply.answer().clone());
-            let examine = move || own.lot.examine(&examiner, &answer);
-            let slices = calculators.briefly(&commission.lot.job.tenant, examine).await?;
-            if slices.is_none() {
-                leader.convict(commission.lot.clone(), reply).await?;
-            }
-            Ok::<_, ApiError>(slices)
-        });
-        let Some(slices) = examined.await.map_err(store_error)?? else { return Ok(None) };
-        let named = slices.into_iter().enumerate().map(move |(at, bytes)| {
-            let (witness, chunk) = (first + (at / chunks) as u16, (at % chunks) as u32);
-            Ok(Slice { name: SliceName::of(chunk, witness, &bytes), bytes })
-        });
-        match self.upload.store_all(stream::iter(named).boxed(), drop).await {
+        let sifting = sift(self.upload.clone(), self.calculators.clone(), examiner, group);
+        let (mut taken, mut slices) = (Vec::new(), Vec::new());
+        for ((commission, reply), own) in tokio::spawn(sifting).await.map_err(store_error)?? {
+            let Lot { first, witnesses, .. } = commission.lot;
+            taken.push((reply.worker(), first..first + u16::from(witnesses)));
+            slices.extend(own.into_iter().enumerate().map(|(at, bytes)| {
+                let (witness, chunk) = (first + (at / chunks) as u16, (at % chunks) as u32);
+                Ok(Slice { name: SliceName::of(chunk, witness, &bytes), bytes })
+            }));
+        }
+        match self.upload.store_all(stream::iter(slices).boxed(), drop).await {
             Err(Stop::Other(error)) => Err(error),
-            _ => Ok(Some(worker)),
+            _ => Ok(taken),
         }
     }
 
@@ -200,7 +199,7 @@ impl Stated<'_> {
     }
 
     /// Every calculation here is a new pilot, so a calculator that has become slower is paid as such.
-    async fn measured(&self, witness: u16, time: std::time::Duration) -> Result<(), ApiError> {
+    async fn measured(&self, witness: u16, time: Duration) -> Result<(), ApiError> {
         let (Upload { key, leader, .. }, pilots) = (self.upload, &self.calculators.pilots);
         let examiner = match pilots.get(&self.name()) {
             Some(pilot) => Some(pilot.examiner),
@@ -218,4 +217,29 @@ impl Stated<'_> {
             .for_each(|it| pilots.keep(self.name(), Pilot::new(it, key, time, bytes)));
         Ok(())
     }
+}
+
+/// Convicts for each false reply, and returns the others with their slices.
+async fn sift(
+    upload: Upload,
+    calculators: Arc<Calculators>,
+    examiner: Arc<Examiner>,
+    group: Vec<Answered>,
+) -> Result<Vec<(Answered, Vec<Bytes>)>, ApiError> {
+    let examine = move || {
+        let all = Vec::from_iter(group.iter().map(|(it, reply)| (&it.lot, reply.answer())));
+        let slices: Vec<_> = match Lot::examine_all(&examiner, &all) {
+            Some(slices) => slices.into_iter().map(Some).collect(),
+            None => all.iter().map(|(lot, answer)| lot.examine(&examiner, answer)).collect(),
+        };
+        group.into_iter().zip(slices)
+    };
+    let mut sound = Vec::new();
+    for ((commission, reply), slices) in calculators.briefly(&upload.tenant, examine).await? {
+        match slices {
+            Some(slices) => sound.push(((commission, reply), slices)),
+            None => upload.leader.convict(commission.lot.clone(), reply).await?,
+        }
+    }
+    Ok(sound)
 }

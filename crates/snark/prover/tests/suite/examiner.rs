@@ -22,8 +22,8 @@ fn it_slices_as_the_slicer_does_and_accepts_that() {
         let cut = sample.cut(log_chunk);
         let examiner = Examiner::new(&cut.shards).unwrap();
         assert_eq!(examiner.slices(&sample.witness()).unwrap(), cut.slices);
-        assert!(examiner.accepts(&cut.public, &cut.slices));
-        assert!(!examiner.accepts(&cut.public, &cut.slices[1..]));
+        assert!(examiner.accepts(&[(&cut.public[..], &cut.slices[..]); 9]));
+        assert!(!examiner.accepts(&[(&cut.public[..], &cut.slices[1..])]));
     }
 }
 
@@ -35,7 +35,10 @@ fn it_agrees_with_the_verifier_on_changed_bits_and_on_parts_of_another_witness()
         let mut compare = |change: &dyn Fn(&mut Fixture)| {
             let mut cut = ours.clone();
             change(&mut cut);
-            let is_accepted = examiner.accepts(&cut.public, &cut.slices);
+            let mut several = [(&other.public[..], &other.slices[..]); 5];
+            several[refused % 5] = (&cut.public, &cut.slices);
+            let is_accepted = examiner.accepts(&[several[refused % 5]]);
+            assert_eq!(examiner.accepts(&several), is_accepted);
             assert_eq!(is_accepted, gives_a_proof(&cut));
             refused += usize::from(!is_accepted);
         };
