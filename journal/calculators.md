@@ -101,4 +101,4 @@ That did not bound a hostile module, so the leader now [compiles in a child proc
 - **A calculator lies in a folder of `_uploads/`.** Under `keys/` nothing is ever deleted, so replacing a wrong calculator would have needed a limit for life. Here the collector, its accounts and a backup's hold all apply unchanged.
 - **A missing signal cannot be named.** The WebAssembly has only the hashes of names, so the message lists the signals that were given.
 
-[Calculators on the fleet](calculators-on-the-fleet.md) is the design for the next step.
+[Calculators on the fleet](calculators-on-the-fleet.md) moves this work to the workers.
