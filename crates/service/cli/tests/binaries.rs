@@ -50,9 +50,10 @@ fn shardproof_holds_no_symbol_of_the_lab_or_of_a_fixture() {
     for name in ["shardproof_lab::", "::rogue::", "::fuse::", "::simulator::", "::fixture::"] {
         let ours = |line: &&str| line.contains("shardproof_") && line.contains(name);
         let find = |symbols: &str| {
-            // Both of these have a module called `fuse` too.
-            let is_foreign =
-                |line: &str| line.contains("futures") || line.contains("adapters::fuse");
+            // These have a module called `fuse` too.
+            let is_foreign = |line: &str| {
+                ["futures", "adapters::fuse", "stream_ext::fuse"].iter().any(|it| line.contains(it))
+            };
             symbols.lines().filter(|line| !is_foreign(line)).find(ours).map(String::from)
         };
         assert!(find(&lab).is_some(), "the lab has no {name}");
