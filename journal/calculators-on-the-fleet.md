@@ -22,7 +22,20 @@ At 15 batches a second the leaders would need over 300 cores. So the work has to
 
 ## What it gains
 
-RESULTS
+`circuits/make.mjs payments made --size 10 --witnesses 32`, and then `scripts/time-inputs made --witnesses 32`. That is 34.6 million gates, from Python on two cores to a proof.
+The tenant, one coordinator and 24 workers shared a quiet machine of 32 cores. There were three runs, and each sent both kinds of call.
+
+| | wall, s | the leader's CPU, s |
+|---|---|---|
+| No statement: the leader calculates | 4.97, 5.58, 5.29 | 26.9, 28.8, 26.3 |
+| Stated, the first batch, while workers compile | 7.66, 7.56, 7.23 | 35.1, 33.8, 32.1 |
+| **Stated, the twelve later batches** | **5.46 to 6.13**, median 5.68 | **5.2 to 6.5**, median 5.9 |
+
+So the leader does about 0.22 of the work, proving included. The batch is no quicker here, since 32 lots take two turns of 24 workers, just as they do of the leader's 16 threads.
+The aim was 6 s, and one batch of the twelve missed it. At 15 batches a second six leaders still need about 15 cores each, where they needed 68.
+
+With one witness examined at a time, a busy machine with five workers gave 3.8 to 7.2 core-seconds against 22.7. In a profile, deriving the values in scalar code was 45% of the leader's time, and the rest of the examination about 20%.
+So replies now wait up to 100 ms for others, and eight witnesses share a vector. The table has that change. **Its gain by itself was not measured,** and the ratios above do not show one.
 
 ## The options that lost
 
