@@ -770,6 +770,13 @@ export interface components {
             /** @description From `next_batch` on, in order, and at most 256. */
             ready: components["schemas"]["ReadyBatch"][];
         };
+        /** @description A batch's inputs, and the statement that they give. */
+        StatedInputs: {
+            /** @description An object of input signals for each witness. */
+            inputs: Record<string, never>[];
+            /** @description The public values of each witness in turn, in decimal, as in snarkjs's `public.json`. */
+            public: string[];
+        };
         /** @description Where a submission stands. */
         Submission: {
             /** @description More of the witness is needed. Nothing is promised yet. */
@@ -1006,6 +1013,7 @@ export type SpanOutcome = components['schemas']['SpanOutcome'];
 export type SpanRange = components['schemas']['SpanRange'];
 export type SpanSettings = components['schemas']['SpanSettings'];
 export type Spanning = components['schemas']['Spanning'];
+export type StatedInputs = components['schemas']['StatedInputs'];
 export type Submission = components['schemas']['Submission'];
 export type TenantDemand = components['schemas']['TenantDemand'];
 export type Timeline = components['schemas']['Timeline'];

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from typing import Literal, TypeAlias
+from typing import Any, Literal, TypeAlias
 
 from typing_extensions import NotRequired, TypedDict
 
@@ -663,6 +663,21 @@ SpanSettings = TypedDict(
     },
     closed=True,
 )
+
+
+class StatedInputs(TypedDict):
+    """
+    A batch's inputs, and the statement that they give.
+    """
+
+    inputs: list[dict[str, Any]]
+    """
+    An object of input signals for each witness.
+    """
+    public: list[str]
+    """
+    The public values of each witness in turn, in decimal, as in snarkjs's `public.json`.
+    """
 
 
 class TenantDemand(TypedDict):
