@@ -115,6 +115,21 @@ In one run each, with 250 tenants offering 600 jobs a second, the rate at 4,000 
 
 **Joining.** 10,000 workers in hives of 500 had all joined after 5.8 s, in one run on loopback.
 
+## On a quiet machine
+
+15ad5f0c on 32 cores, over loopback, with random seeds. Jobs have 256 tiny chunks unless the row says otherwise. Each cell has three runs in order, and a dash is one that our time limit cut off. The first waited long for its host's CPUs.
+
+| | jobs a second | the core thread, ms a job |
+|---|---|---|
+| 64 workers, 12 in flight | 12.8, 12.7, 11.9 | 71, 69, 77 |
+| 1,000 workers | 4.8, 9.6, 11.1 | 163, 86, 76 |
+| 4,000 workers | none ended in 35 s, and some jobs took 17 s | |
+| 256 workers, `market`'s faults, 5 a second | –, –, 5.4 | –, –, 62 |
+| 64 workers at twice their capacity, over that capacity | 1.01, 1.05, 1.03 | 75, 73, 71 |
+| One-chunk jobs, 200 in flight | 188, –, 195 | 3.3, –, 3.2 |
+
+With 10,000 in flight the benchmark ran out of open files. The aim of 50 ms is missed, and so is that for 4,000 workers, whose cause was not traced. In profiles of healthy fleets no part of the core thread stood out, beyond the allocator's quarter or so.
+
 ## What is left
 
 - A fleet in which a third of the workers keep slowing threefold had 4.4% of its requests asked twice, against an aim of 3%. Most were the backstop's copies of a run's first step.

@@ -7,10 +7,10 @@ Another tenant keeps 60 in flight. A lone job takes 3.2 s there.
 
 | | median | 99% | all jobs a second |
 |---|---:|---:|---:|
-| No fault, about 360 jobs | 5.8 s | 9.2 s | 1.10 |
-| Every 4 s, one worker stands still for 10 s and one is replaced | 7.6 s | 11.9 s | 1.05 |
+| No fault, about 360 jobs | 5.6 s | 8.4 s | 1.09 |
+| Every 4 s, one worker stands still for 10 s and one is replaced | 7.3 s | 10.3 s | 1.04 |
 
-The backlog alone gives 1.10 jobs a second, so reservations cost no throughput. Under those faults the target is missed.
+The backlog alone gives 1.09 jobs a second, so reservations cost no throughput. Under those faults the target is missed.
 
 ## The design
 
@@ -28,11 +28,11 @@ The backlog alone gives 1.10 jobs a second, so reservations cost no throughput. 
 
 ## Tried for the faulty fleet
 
-Each was a trial of a few lines, on about 180 jobs, so its 99% is its second slowest job. None met the target, and none was kept.
+Each was a trial of a few lines, on about 180 jobs, so its 99% is its second slowest job. None met the target, and none was kept. All had two rules that were [taken out later](four-attacks.md), so they compare only with the first row.
 
 | reserved jobs | median | 99% | hedged | keys for a job |
 |---|---:|---:|---:|---:|
-| As chosen, on 360 jobs | 7.6 s | 11.9 s | 2.7% | 51 |
+| Unchanged, on 360 jobs | 7.6 s | 11.9 s | 2.7% | 51 |
 | choose their distance, as a lone job does | 6.9 s | 11.8 s | 4.7% | 74 |
 | are charged for the step that a slow worker has begun | 7.2 s | 10.6 s | 3.2% | 62 |
 | both | 6.7 s | 11.2 s | 4.6% | 73 |

@@ -112,11 +112,12 @@ fn a_newcomer_waits_behind_a_burst_but_not_behind_a_backlog() {
 #[test]
 fn a_live_job_shows_its_expected_end_while_there_are_workers() {
     let (mut core, cut) = core_with_a_circuit();
-    (0..3).for_each(|batch| _ = submit(&mut core, &cut, batch));
+    // One such job takes under a millisecond, which is the least that a status shows.
+    (0..60).for_each(|batch| _ = submit(&mut core, &cut, batch));
     Store::default().follow(&mut core);
     let ends = |core: &mut Core| {
         core.actions();
-        [0, 1, 2].map(|batch| match core.ledger(|l| l.job("tenant", batch)) {
+        [19, 39, 59].map(|batch| match core.ledger(|l| l.job("tenant", batch)) {
             Ok(Lookup::Here((status, _))) => status.expected_at,
             _ => panic!("batch {batch} is gone"),
         })
@@ -127,7 +128,7 @@ fn a_live_job_shows_its_expected_end_while_there_are_workers() {
     core.at(2 * SECOND).report(hand.session, Report::Pong);
     let [first, second, third] = ends(&mut core).map(Option::unwrap);
     assert!(2000 < first && first < second && second < third, "{first} {second} {third}");
-    core.ledger(|l| l.cancel("tenant", 0)).unwrap();
+    core.ledger(|l| l.cancel("tenant", 19)).unwrap();
     let [cancelled, _, later] = ends(core.at(2 * SECOND + 100 * MILLISECOND));
     assert!(cancelled.is_none() && later.unwrap() > 2100, "it has had no answer: {later:?}");
 }
