@@ -85,8 +85,9 @@ impl Homes {
         spares.retain(|it| ready.contains(&it.address));
 
         let since_last = std::mem::replace(&mut self.looked_at, Instant::now()).elapsed();
-        let (need, had_a_turn) = self.need(&all, &workers);
         let demand = self.gauge.read(&outlook, since_last);
+        // The overview also counts batches that only wait for a span, and need no worker.
+        let (need, had_a_turn) = self.need(demand.tenants > 0, &all, &workers);
         let can_spare = |it: &Muster| it.workers > u32::from(it.need != Need::Idle);
         let is_shunned =
             need != Need::Idle && is_deserted && musters.iter().flatten().any(can_spare);
@@ -108,9 +109,8 @@ impl Homes {
     }
 
     /// With it comes whether the cell's workers have had their turn at its jobs.
-    fn need(&mut self, all: &Overview, workers: &[WorkerStatus]) -> (Need, bool) {
+    fn need(&mut self, has_jobs: bool, all: &Overview, workers: &[WorkerStatus]) -> (Need, bool) {
         let (asked, ended) = (all.requests - all.hedges, all.proofs + all.failures);
-        let has_jobs = all.jobs_queued + all.jobs_proving > 0;
         if !has_jobs || asked > self.progress.0 {
             self.progress = (asked, Instant::now());
         }
