@@ -269,7 +269,9 @@ impl Scaler {
     /// Beside the other workers that have been `present` for so long.
     fn machines_for(&self, cores: u64, present: Duration) -> usize {
         let others = self.others.values().filter(|other| other.present >= present);
-        let lacking = cores.saturating_sub(others.map(|other| u64::from(other.cores)).sum());
+        let claimed: u64 = others.map(|other| u64::from(other.cores)).sum();
+        // Their cores are their own word. With a quarter of ours, what is wanted can still grow.
+        let lacking = cores.saturating_sub(claimed).max(cores / 4);
         let machines = lacking.div_ceil(self.bounds.cores.get().into());
         (machines as usize).max(self.bounds.least).min(self.bounds.most)
     }

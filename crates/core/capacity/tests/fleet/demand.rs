@@ -129,6 +129,15 @@ fn other_peoples_workers_count_only_once_they_are_proven() {
 }
 
 #[test]
+fn a_worker_that_overstates_its_cores_cannot_keep_the_fleet_from_growing() {
+    let mut world = World::new(500, 0);
+    world.others = vec![ReadyWorker { address: Address([1; 20]), cores: 256, proven: true }];
+    world.submit("a", 1e6);
+    world.run(900);
+    assert!(world.machines.len() >= 16, "{}", world.machines.len());
+}
+
+#[test]
 fn a_worker_that_comes_and_goes_costs_no_more_than_its_absence() {
     let bill = |present: u64, absent: u64| {
         let mut world = World::new(500, 0);
