@@ -23,3 +23,9 @@ The answer says how many cells and stores the whole target needs.
 
 **The bucket gives way first,** at about 97 PUTs a second. A job of only 39 chunks has replies that are too long for their record at nearly every barrier, so each barrier had a PUT of its own. We had expected marks to dominate, and they were one PUT in 24.
 The busiest tenants' machine ran out of room for its witnesses near the end, so the run has no percentile. It took 83 core-hours, a third of them while waiting for a start time that was set too late.
+
+## The second question
+
+The cause was [Garage's own transactions](garage-transactions.md), and cells now [lend workers](lending.md). Both were measured only on one machine or in the simulator.
+
+**Do six cells on two stores carry a quarter of the target, and then all of it, through the loss of a coordinator and of a store's member? If not, what is the highest rate at which 99% are within 10 s?**
