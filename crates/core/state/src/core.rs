@@ -232,10 +232,10 @@ impl Core {
 
     /// The lots that an upload's first run will pay for, or `None` if it will have no run.
     pub fn settle_lots(&mut self, tenant: String, upload: Id, answered: Option<Calculated>) {
-        let count = answered.as_ref().map(|it| it.lots.values().map(Vec::len).sum());
-        self.lots.settled(tenant, count);
-        if let Some(answered) = answered.filter(|_| count != Some(0)) {
-            self.ledger.credit_lots(upload, answered);
+        match answered {
+            Some(answered) if answered.lots.is_empty() => {}
+            Some(answered) => self.ledger(|it| it.credit_lots(tenant, upload, answered)),
+            None => self.lots.settled(tenant, None),
         }
     }
 
@@ -420,6 +420,7 @@ impl Core {
             }
             Recovered(spec, manifest) => self.proving.take_over(spec, manifest),
             AwaitsKey(run) => self.proving.recall_progress(run),
+            LotsSettled(tenant, paid) => self.lots.settled(tenant, paid),
             Opened(spec, public) => self.proving.start_early(spec, public),
             SliceStored { upload, number, slice } => self.proving.add_slice(upload, number, slice),
             Abandoned(upload) => self.proving.release(upload),

@@ -90,6 +90,8 @@ pub enum Event {
     Recovered(RunSpec, Stored),
     /// So it did this one, which must wait until its cut key has been read.
     AwaitsKey(Id),
+    /// A run of this tenant will pay for so many lots. `None` if lots have got no run.
+    LotsSettled(String, Option<usize>),
     /// An upload of a witness with these public inputs has begun. Work on it may start early.
     Opened(RunSpec, Vec<Fr>),
     /// A slice of an open upload can be read.

@@ -246,12 +246,14 @@ impl Ledger {
         slices.clone().for_each(|(number, slice)| self.slice_stored(id, number, *slice));
         let OpenUpload { slices: early, calculated, .. } =
             self.uploads.remove(&id).expect("it is open");
+        let runs = witness.is_ok() && self.runs_at_once(tenant, batch, statement);
+        if let Some(Calculated { lots, .. }) = calculated.as_deref() {
+            let paid = runs.then(|| lots.values().map(Vec::len).sum());
+            self.events.push_back(Event::LotsSettled(tenant.into(), paid));
+        }
         job.calculated = calculated.filter(|_| witness.is_ok()).map(Arc::unwrap_or_clone);
         // The first run carries the early work on, if that was done on these very slices.
-        let keeps_early = witness.is_ok()
-            && self.live_twin(tenant, statement).is_none()
-            && !self.gets_no_run_yet(tenant, batch)
-            && slices.map(|(_, slice)| slice).eq(early.values());
+        let keeps_early = runs && slices.map(|(_, slice)| slice).eq(early.values());
         if !keeps_early {
             self.drop_early(id);
         }
@@ -334,7 +336,8 @@ impl Ledger {
 
     /// Ends an upload with no job. One that has ended already is left as it is.
     pub fn abandon(&mut self, upload: Id) {
-        if self.uploads.remove(&upload).is_some() {
+        if let Some(OpenUpload { record, calculated, .. }) = self.uploads.remove(&upload) {
+            self.events.extend(calculated.map(|_| Event::LotsSettled(record.tenant, None)));
             self.drop_early(upload);
             self.commit(vec![Write::Delete(key::upload(upload))]);
         }

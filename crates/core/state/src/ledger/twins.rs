@@ -39,6 +39,11 @@ impl Ledger {
         self.is_held_back(tenant) || self.is_left_to_span(tenant, batch)
     }
 
+    /// Whether a new job follows no twin, and waits for nothing else.
+    pub(super) fn runs_at_once(&self, tenant: &str, batch: u64, statement: Statement) -> bool {
+        self.live_twin(tenant, statement).is_none() && !self.gets_no_run_yet(tenant, batch)
+    }
+
     /// Starts the jobs that have no run, unless a twin has one or they must still wait.
     /// It looks only at the records, so a new leader does what the last one left undone.
     pub(super) fn promote_followers(&mut self) {

@@ -57,8 +57,9 @@ impl Stated<'_> {
         let mut owed = None;
         if let Some(pilot) = pilots.get(&self.name())
             && let Some(size) = pilot.lot_size(self.inputs.len(), self.longest_input())
+            && let Some(tab) =
+                self.upload.leader.open_tab(&self.upload.tenant, self.upload.id).await?
         {
-            let tab = self.upload.leader.open_tab(&self.upload.tenant, self.upload.id);
             owed = Some((tab, self.share_out(&pilot, size, &mut left).await?));
         }
         if !left.is_empty()

@@ -34,7 +34,8 @@ impl Leader {
 
     /// Files the evidence of a false reply, and bans its worker.
     pub async fn convict(&self, lot: Lot, reply: Reply) -> Result<()> {
-        let worker = reply.worker();
+        // One liar may have answered many lots. All but the first find it convicted.
+        let (worker, _turn) = (reply.worker(), self.convicting.lock().await);
         if self.peek(move |driver| driver.core.proving(|it| it.is_convict(worker))).await? {
             return Ok(());
         }
@@ -47,9 +48,10 @@ impl Leader {
         self.call(|core| core.proving(|proving| proving.convict(vec![conviction]))).await
     }
 
-    /// To be opened before an upload's lots are offered.
-    pub fn open_tab(&self, tenant: &str, upload: Id) -> Tab {
-        Tab(Some((self.clone(), tenant.into(), upload)))
+    /// To be opened before an upload's lots are offered. `None` if no run would pay for them.
+    pub async fn open_tab(&self, tenant: &str, upload: Id) -> Result<Option<Tab>> {
+        let would_pay = self.peek_ledger(tenant, move |l, _| Ok(l.would_pay_lots(upload))).await?;
+        Ok(would_pay.then(|| Tab(Some((self.clone(), tenant.into(), upload)))))
     }
 }
 

@@ -6,12 +6,15 @@ use shardproof_circuit::{Digest, generate::Kind};
 use shardproof_coordinator::{
     keys::SliceRef,
     ledger::{Event, FinishedUpload, Ledger, Limits, Prior},
-    records::{Cause, Lookup, Shelved, Statement, Stored, key},
+    records::{Calculated, Cause, Lookup, Shelved, Statement, Stored, key},
     time::{MILLISECOND, SECOND},
 };
 use shardproof_protocol::{
     Address, Id,
-    api::{ApiError, ErrorCode, FailureCode, JobState, JobStatus, Revocation, Waiting},
+    api::{
+        ApiError, ErrorCode, FailureCode, JobState, JobStatus, Revocation, SpanMode, SpanSettings,
+        Waiting,
+    },
 };
 use shardproof_prover::fixture::Fixture;
 use shardproof_store::Write;
@@ -269,6 +272,35 @@ fn early_work_stops_once_its_batch_or_its_statement_is_taken() {
     assert_eq!(desk.abandoned(), []);
     desk.ledger.skip(TENANT, 0).unwrap();
     assert_eq!(desk.abandoned(), [rival]);
+}
+
+#[test]
+fn lots_are_asked_for_only_if_a_run_would_pay_and_those_with_no_run_are_a_miss() {
+    // Whether lots would be asked for, and how two that were answered anyway are settled.
+    let outcome = |desk: &mut Desk, batch, statement, is_deleted| {
+        let upload = desk.open(batch, statement);
+        let would_pay = desk.ledger.would_pay_lots(upload);
+        if is_deleted {
+            desk.ledger.abandon(upload);
+        }
+        let lots = [(Address([1; 20]), vec![0, 1])].into();
+        desk.ledger.credit_lots(TENANT.into(), upload, Calculated { cost: 1, lots });
+        if !is_deleted {
+            desk.finish(upload, statement, 1);
+        }
+        let settled = |event| if let Event::LotsSettled(_, it) = event { Some(it) } else { None };
+        (would_pay, Vec::from_iter(desk.events().into_iter().filter_map(settled)))
+    };
+    let (desk, paid, unasked) = (&mut desk(), (true, vec![Some(2)]), (false, vec![None]));
+    assert_eq!(outcome(desk, 0, 0, false), paid);
+    assert_eq!(outcome(desk, 1, 0, false), unasked, "a twin");
+    assert_eq!(outcome(desk, 2, 2, true), (true, vec![None]), "deleted meanwhile");
+    assert_eq!(outcome(desk, 2, 2, false), paid);
+    desk.ledger.cancel(TENANT, 2).unwrap();
+    assert_eq!(outcome(desk, 2, 2, false), unasked, "a repeat of a cancelled job");
+    assert_eq!(outcome(desk, 2, 3, false), paid, "another statement in its place");
+    desk.ledger.set_spans(TENANT, SpanSettings { mode: SpanMode::Only, from: None });
+    assert_eq!(outcome(desk, 3, 4, false), unasked, "left to a span");
 }
 
 #[test]
