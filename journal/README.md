@@ -132,6 +132,8 @@ are not kept up to date with the code; [`docs/`](../docs) is. Several cite `scri
 | [review-stacked-and-registry](review-stacked-and-registry.md) | What did one find in stacked witnesses, the registry and the MSM? |
 | [review-fleet-calculators](review-fleet-calculators.md) | What did one find in the first design for calculators on the fleet? |
 | [review-cells](review-cells.md) | What did one find in cells? |
+| [review-market](review-market.md) | What did one find in the market and its contract? |
+| [review-spans](review-spans.md) | What did one find in spans? |
 | [review-scheduler-and-tests](review-scheduler-and-tests.md) | Which hostile workers beat the event-driven scheduler? |
 | [mutants](mutants.md) | Which changes to the core, the ledger and the verifier does no test notice? |
 | [fault-campaign](fault-campaign.md) | What did checking every promise against a record of calls find? |
