@@ -134,6 +134,8 @@ are not kept up to date with the code; [`docs/`](../docs) is. Several cite `scri
 | [review-cells](review-cells.md) | What did one find in cells? |
 | [review-market](review-market.md) | What did one find in the market and its contract? |
 | [review-spans](review-spans.md) | What did one find in spans? |
+| [stacked-service-review](stacked-service-review.md) | What did one find in the blame and pay of stacked runs? |
+| [review-garage-lots-and-lending](review-garage-lots-and-lending.md) | What did one find in Garage's patch, lots, lending and the autoscaler? |
 | [review-scheduler-and-tests](review-scheduler-and-tests.md) | Which hostile workers beat the event-driven scheduler? |
 | [mutants](mutants.md) | Which changes to the core, the ledger and the verifier does no test notice? |
 | [fault-campaign](fault-campaign.md) | What did checking every promise against a record of calls find? |

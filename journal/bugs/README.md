@@ -123,6 +123,7 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [One damaged blob of a journal dropped a barrier from the receipt](lost-replies-go-unpaid.md)
 - [No claim stood for the accepted work of a run that a restore had lost](lost-run-gives-no-claim.md)
 - [A liar in a large run went free if its journal's blobs were lost](lost-signatures-free-a-liar.md)
+- [Lots could go unpaid, and nothing slowed their tenant](lots-go-unpaid.md)
 - [A backlog of many chunks dropped every worker, and took the core](many-chunks-drop-every-worker.md)
 - [Marks filled a small Garage](marks-fill-garage.md)
 - [A false opening could cost a full-size job more than a second](marks-slow-blame.md)
@@ -143,6 +144,7 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [One valid job killed the workers again and again](one-job-kills-the-workers.md)
 - [One key can spoil an attempt of each job in flight](one-key-spoils-every-job-in-flight.md)
 - [Three keys spoiled nine attempts](one-key-spoils-many-attempts.md)
+- [One liar's false lots made many bundles at once](one-liar-many-bundles.md)
 - [One job froze the fleet, even once it was cancelled](one-request-freezes-the-fleet.md)
 - [One verdict that could not be shown hid all before it](one-verdict-hides-the-earlier.md)
 - [An elected coordinator hung for ever, and kept the term](opening-hangs.md)
