@@ -8,8 +8,8 @@ Every commit that this page names under "With the fixes", but for 1d2e3f7, was a
 
 ## With stacked batches, spans, lots, lending, shares and an autoscaler
 
-A reviewer who wrote none of the service made these 15 runs, in this order. They had 423,357 calls, 22,547 jobs, 700 faults, 21,087 verified proofs and 613 verdicts.
-The machine's load was between 45 and 510. "Unmerged" is a build of that feature before it joined the history, so those runs cannot be repeated on the same code.
+A reviewer who wrote none of the service made these 18 runs, in this order. They had 545,420 calls, 25,050 jobs, 844 faults, 23,176 verified proofs and 697 verdicts.
+The machine's load was between 20 and 510. "Unmerged" is a build of that feature before it joined the history, so those runs cannot be repeated on the same code.
 
 | commit | `scripts/check-promises` | calls | jobs | faults | terms | proofs verified | verdicts | broken (cases) |
 |---|---|---|---|---|---|---|---|---|
@@ -28,15 +28,18 @@ The machine's load was between 45 and 510. "Unmerged" is a build of that feature
 | 0d72e676 | `--seed 330624 --minutes 4 --cells 3 --faults plain,bucket-rollback,etcd-lost,backup,both-back` | 47,250 | 849 | 26 | 26 | 704 | 38 | none |
 | 0d72e676 | `--seed 267123 --minutes 3 --faults plain,staged --embedded --pace 2` | 15,682 | 535 | 93 | 11 | 456 | 30 | none |
 | 15ad5f0c | `--seed 698559 --minutes 3.5 --cells 2 --pace 2.5 --faults disk,blackout,everything,quorum,kill,full,drill` | 47,061 | 1,259 | 84 | 24 | 1,049 | 59 | P61 (8) |
+| 7032c83a | `--seed 698559 --minutes 3.5 --cells 2 --pace 2.5 --faults disk,blackout,everything,quorum,kill,full,drill` | 36,504 | 720 | 80 | 24 | 609 | 42 | none |
+| 020471fa | `--seed 474246 --minutes 1.5 --cells 3 --faults drill` | 26,275 | 880 | 0 | 3 | 751 | 22 | none |
+| 522e1c54 | `--seed 489088 --minutes 6 --cells 3 --pace 1.5 --faults plain,bucket-rollback,etcd-lost,backup,both-back` | 59,284 | 903 | 64 | 56 | 729 | 20 | none |
 
 Every run had stacked batches. From the second on they had up to 300 witnesses, and liars in lanes and selectors. Each other feature is used wherever the commit has it, so an older seed no longer gives the same batches.
-From 15ad5f0c on, Garage was a trial build of the patch of b6389f3c.
+In the runs on 15ad5f0c and 7032c83a, Garage was a trial build of the patch of b6389f3c. Later runs have that patch.
 
 ### The failures
 
 | where | what broke | cause |
 |---|---|---|
-| 7e568a24, seed 500942 | P61 | A bug. A tenant retired a circuit 2.6 s into a backup, the leader deleted its shards, and `backup` exited with 1. Nothing was lost, but any tenant could make every long backup fail. It was reported to the authors of retiring. |
+| 7e568a24, seed 500942 | P61 | A bug. A tenant retired a circuit 2.6 s into a backup, the leader deleted its shards, and `backup` exited with 1. Nothing was lost, but any tenant could make every long backup fail. Fixed in 7b860bc0. The run of drills on 020471fa then took four backups beside 29 retirements. |
 | seed 303143 | P14 | The checker's mistake. Its clients had stated false public values on purpose, and it still took every `calculator_failed` for a broken promise. It now allows that code only for such a batch. The record was judged again, and held. |
 | 15ad5f0c, seed 698559 | P61 | The checker's mistake. No `span` runs in a drill, so a tenant that wants only spans had queued batches, as documented. A drill now turns spans off, and each such batch must then be proved. The seed was repeated once. |
 
@@ -57,11 +60,15 @@ Each sweep began at a fresh seed, and stops at its first failure.
 | ba87261b | `--seeds 1000` from 850740478, and `--stacked --seeds 300` from 823143578 | held |
 | 0d72e676 | `--cells 2 --scheme powers --seeds 600`, from 75073855 | held |
 | 0d72e676 | `--cells 4`, from 811526974 | **no end** in seed 811527766 |
+| 0d72e676 | `--stacked --cells 3`, from 51642604 | **no end** in seed 51642670 |
+| 020471fa | `--cells 4 --seeds 1000`, from 306002597 | held |
+| 020471fa | `--stacked --cells 3`, from 393889722 | **no end** in seed 393889738, which was not looked into |
 
 - With four cells, one cell was never added. That was the simulator's mistake: it kept the lease of a founder that had stopped waiting, which etcd does not. With 331cd7d7 applied to 7e568a24, both seeds pass.
 - Seed 408672872 has colluders with endless keys who choose who is asked. Its jobs advanced all along, and one had failed 13 attempts at the limit of 300 s.
   With a longer limit, tried only to find the cause, all jobs had ended by 786 s. The simulator's checker then reported convicts with no verdict, which was not looked into. **This is open,** and the limit is unchanged.
-- In seed 811527766, jobs took 66 to 152 s while single workers kept moving between four cells, and six batches were left at the limit. **This is open.**
+- In seed 811527766, jobs took 66 to 152 s while single workers kept moving between four cells, and six batches were left at the limit. Seed 51642670 looks alike. **This is open.**
+- All three of those seeds still had no end at 020471fa.
 
 ### A slowdown outlasts the backlog
 
@@ -78,7 +85,7 @@ That points to the stores, or to the check's own clients. b6389f3c mends a likel
 
 ### Changes to existing tests
 
-Somebody who wrote none of them read the changes from 7e568a24 to 7032c83a.
+Somebody who wrote none of them read the changes from 7e568a24 to 522e1c54.
 
 | change | as strict? |
 |---|---|
@@ -86,10 +93,13 @@ Somebody who wrote none of them read the changes from 7e568a24 to 7032c83a.
 | The simulator ends a lease that nobody holds (331cd7d7) | Yes. |
 | `a_newcomer_waits_behind_a_burst_but_not_behind_a_backlog` counts turns from the first (88f8ed51) | Nearly. The distances are pinned as before, and the first turn itself no longer is. |
 | Five of the scheduler's known issues became ordinary tests | Yes, with the same limits. |
+| The test of `expected_at` compares batches 19, 39 and 59 in place of the first three (89c799e8) | Yes, as far as a status can show. Its assertions are unchanged, and one such job takes under a millisecond. |
 | The rest | They only add cases, or follow a change of name. |
 
 ### What was not shown
 
+- No overload ran on the new Garage, so b6389f3c is not shown to mend the slowdown. Disks are in memory, so its shared transactions met no power cut here.
+- 7c789d6e changed how lots are offered after the last run had begun, so no run has it.
 - Stakes, judges and the relay take no part in the check. P108 to P110 rest on their authors' tests.
 - The autoscaler's limits make machines come and go, and not the load. No run shows that it spares busy workers.
 - Rogues do not log their lots, so for those P36 asks only that the convict has that habit. P37 still replays the evidence.

@@ -27,3 +27,5 @@ The last two were judged by reading alone.
 | **One worker can change a proof's bytes, unnamed and paid.** It adds `(ρ₀, ρ₀ − 1)` to a helper across two lanes, and accounts for that in its own opening. The proof verifies, and the worker saves no work. A statement's stored proof still never changes. But one that is made again, after damage or a restore, may differ though the witnesses are the same. So nothing may rest on a proof's bytes. | `a_worker_that_opens_its_own_hidden_terms_changes_the_proof_unnoticed` |
 | **An audit's sample was priced for one lane.** So a stacked tenant's allowance was up to 64 times what [the market's page](../docs/market.md#work-that-no-proof-vouches-for) states. | By reading |
 | **One damaged slice cleared colluders in other groups.** If the first table of a set that agrees could not be replayed, the audit went no further, and paid the set's other signers. | By reading |
+
+The documents no longer promise a proof's bytes (a1616ee8). The other two are fixed in 9f022e30. That fix was read, and has no test of its own.
