@@ -36,7 +36,7 @@ fn places(receipt: &Receipt) -> impl Iterator<Item = (u32, u32)> {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_liar_forfeits_all_and_the_work_that_it_spoiled_is_credited_as_redone() {
     use Credit::{Forfeited, Redone, Used};
-    let rig = Rig::start(1, "--no-hedging", Some("cheater@1")).await;
+    let rig = Rig::start(1, "--no-hedging --spread", Some("cheater@1")).await;
     rig.prove().await;
     assert_eq!(rig.prove().await.status.attempts, 2);
     let receipts = rig.receipts(2).await;
