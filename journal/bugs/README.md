@@ -86,6 +86,7 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [A Garage whose disks were full could not delete the reserve](full-garage-cannot-delete.md)
 - [A full store was never collected while a job was live](full-store-never-collected.md)
 - [Garage aborted on SIGTERM](garage-aborts-on-sigterm.md)
+- [Garage could delete a block that was put again](garage-deletes-a-block-put-again.md)
 - [A start before the founding made Garage's nodes delete the whole bucket](garage-early-start-wipes-the-bucket.md)
 - [A Garage node that was killed can lack blocks for good](garage-forgets-to-fetch.md)
 - [A Garage node served without a block that a peer had](garage-serves-without-a-block.md)
