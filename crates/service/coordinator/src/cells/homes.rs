@@ -99,10 +99,10 @@ impl Homes {
             self.keep(&spares, plan.share);
             self.carry_out(plan, &mut spares);
         }
-        let steps = self.travel.take_steps();
-        if !steps.is_empty() {
+        let errands = self.travel.take_errands();
+        if !errands.is_empty() {
             leader
-                .peek(|driver| steps.into_iter().for_each(|it| it.take(&mut driver.core)))
+                .peek(|driver| errands.into_iter().for_each(|it| it.take(&mut driver.core)))
                 .await?;
         }
         Ok(self.muster(&spares, need, demand))

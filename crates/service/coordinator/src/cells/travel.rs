@@ -34,14 +34,14 @@ enum Stage {
 }
 
 /// What the core must do for a worker's move.
-pub(super) enum Step {
+pub(super) enum Errand {
     Drain(Address),
     Invite(Address, u32),
     Stay(Address),
     Forget(Vec<Address>),
 }
 
-impl Step {
+impl Errand {
     pub fn take(self, core: &mut Core) {
         match self {
             Self::Drain(worker) => core.fleet(|it| it.scheduler.leaving(worker, true)),
@@ -61,7 +61,7 @@ pub(super) struct Travel {
     came: BTreeMap<Address, (u32, Instant)>,
     /// With the cell that each did not go to.
     refused: BTreeMap<Address, (u32, Instant)>,
-    steps: Vec<Step>,
+    errands: Vec<Errand>,
 }
 
 impl Travel {
@@ -93,7 +93,7 @@ impl Travel {
         self.refused.retain(|worker, (to, at)| {
             is_led(*to) && (here.contains(worker) || at.elapsed() < REFUSAL)
         });
-        let (now, steps, mut gone) = (Instant::now(), &mut self.steps, Vec::new());
+        let (now, errands, mut gone) = (Instant::now(), &mut self.errands, Vec::new());
         self.sent.retain(|&worker, (pass, stage, since)| {
             match (*stage, here.contains(&worker)) {
                 (Stage::Invited, false) => {
@@ -103,23 +103,23 @@ impl Travel {
                 (Stage::Invited, true) if since.elapsed() < INVITATION => return true,
                 (Stage::Invited, true) => {
                     self.refused.insert(worker, (pass.to, now));
-                    steps.push(Step::Stay(worker));
+                    errands.push(Errand::Stay(worker));
                 }
                 // One that is no longer a spare is being drained for good.
                 (_, true) if is_led(pass.to) && is_idle.contains_key(&worker) => {
                     if is_idle[&worker] || since.elapsed() >= DRAINING {
                         (*stage, *since) = (Stage::Invited, now);
-                        steps.push(Step::Invite(worker, pass.to));
+                        errands.push(Errand::Invite(worker, pass.to));
                     }
                     return true;
                 }
-                _ => steps.push(Step::Stay(worker)),
+                _ => errands.push(Errand::Stay(worker)),
             }
             false
         });
         if !gone.is_empty() {
             tracing::info!(workers = gone.len(), "workers have gone to other cells");
-            steps.push(Step::Forget(gone));
+            errands.push(Errand::Forget(gone));
         }
     }
 
@@ -131,12 +131,12 @@ impl Travel {
         let stage = if is_urgent || is_idle { Stage::Invited } else { Stage::Draining };
         let pass = Pass { worker: address, to, age, has_left: false };
         self.sent.insert(address, (pass, stage, Instant::now()));
-        self.steps.extend((!is_urgent).then_some(Step::Drain(address)));
-        self.steps.extend((stage == Stage::Invited).then_some(Step::Invite(address, to)));
+        self.errands.extend((!is_urgent).then_some(Errand::Drain(address)));
+        self.errands.extend((stage == Stage::Invited).then_some(Errand::Invite(address, to)));
     }
 
-    pub fn take_steps(&mut self) -> Vec<Step> {
-        std::mem::take(&mut self.steps)
+    pub fn take_errands(&mut self) -> Vec<Errand> {
+        std::mem::take(&mut self.errands)
     }
 
     pub fn passes(&self) -> Vec<Pass> {
