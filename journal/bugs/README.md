@@ -89,6 +89,7 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [Garage could delete a block that was put again](garage-deletes-a-block-put-again.md)
 - [A start before the founding made Garage's nodes delete the whole bucket](garage-early-start-wipes-the-bucket.md)
 - [A Garage node that was killed can lack blocks for good](garage-forgets-to-fetch.md)
+- [A Garage that was catching up could outlive its script](garage-outlives-its-script.md)
 - [A Garage node served without a block that a peer had](garage-serves-without-a-block.md)
 - [A Garage node was in no quorum for a while after a partition](garage-slow-to-dial-again.md)
 - [A granted URL could overwrite the pack of an acknowledged job](granted-url-overwrites-a-pack.md)
