@@ -492,3 +492,21 @@ of 2^25 gates on 128 workers, and not from real processes. b301047 was a step on
 |---|---|---|---|
 | No faults, the median of ten jobs | 3.23 s | 3.33 s | `--scenario clean --jobs 10` |
 | A third collude, all with verified work | 26 s | 30.3 s | as in the lab's `timed.rs` |
+
+## The manual's table for one witness of 2^25 gates
+
+These are the latest runs at full size, made with [`bench --join --kind payments --gates 2^25`](../docs/benchmark.md#on-separate-machines). They are older than 80150ee, and so older than the quintic layout and the wait for a mark at each barrier. Rows marked † are from 880fe85 and a016ee2, and the others from e342fde.
+
+The fleet was 128 rented two-core workers of mixed speed, 20 to 180 ms away, with three coordinators on etcd and Garage. All tenants shared eight cores. Times run from a batch's first byte until its proof is fetched. Every proof verified.
+
+| | measured | target |
+|---|---|---|
+| One witness, no faults | 4.2 to 4.5 s | 4 s, **missed** |
+| About the same work as eight witnesses | 2.9 s | 4 s |
+| Ten at once: the first proof, and the last | 5.0 to 5.3 s, and 17.2 to 17.6 s | 1.5 clean jobs, and 18 s |
+| Ten at once: the fleet's use | 35% | 70%, **missed** |
+| † 300 jobs of `--scenario market --rate 0.25`, with the leader killed twice | median 6.9 s, 99% within 18.0 s | 99% within 10 s, **missed** |
+| † A fifth of the fleet collude | median 12.9 s, slowest 25.2 s | median 10 s, **missed** |
+| † A third collude, all with verified work | slowest 27.4 s | 30 s |
+| † Blame for one liar | 0.2 to 0.8 s, and 1.8 s once in 23 | 1 s |
+| † 2^28 gates as eight witnesses, with stragglers and a liar | 16.6 to 19.6 s, and 0.9 GiB a process | 30 s, and 4 GiB |

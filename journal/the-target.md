@@ -29,3 +29,50 @@ The busiest tenants' machine ran out of room for its witnesses near the end, so 
 The cause was [Garage's own transactions](garage-transactions.md), and cells now [lend workers](lending.md). Both were measured only on one machine or in the simulator.
 
 **Do six cells on two stores carry a quarter of the target, and then all of it, through the loss of a coordinator and of a store's member? If not, what is the highest rate at which 99% are within 10 s?**
+
+**The runs.** 020471f. Six coordinators of eight cores led six cells. Three cells shared each of two stores, each of three more machines with etcd and Garage.
+64 tenants on 32 machines of eight cores, 20 ms away, sent batches of 16 witnesses by Zipf's law with exponent 0.5. A steeper law would have asked more of the first tenant's machine than it can slice.
+Of every eight machines, six sent `payments`, one `poseidon` and one `sha256`. The circuits were registered while only 16 workers were there, so `payments` had 39 chunks. The machines were AMD EPYCs of mixed models.
+
+### A quarter
+
+256 workers as before, and 450 batches at 3.75 a second, with stragglers, liars and churn. No coordinator or store was killed. Every proof verified.
+
+| seconds | batches | median | 90% | 99% | slowest | within 10 s |
+|---|---:|---:|---:|---:|---:|---:|
+| all | 450 | 6.1 | 9.2 | 14.4 | 17.2 | 94% |
+| `payments` | 353 | 5.9 | 8.6 | 13.1 | 15.8 | 97% |
+| `poseidon` | 57 | 6.3 | 9.2 | | 16.9 | 93% |
+| `sha256` | 40 | 9.1 | 12.5 | | 17.2 | 73% |
+| those that a liar spoiled | 13 | 12.1 | | | 17.2 | 46% |
+
+The median wait between barriers fell from 460 ms to 50. Garage, a second store and five more cells all changed at once, so we cannot say what each gave.
+Now `wires` takes 1.8 s and `open` 0.8 s, where one cell with the whole fleet took 1.1 and 0.4. A job ran on about 20 workers instead of 37, since each cell has a sixth of the fleet. Slicing and upload take 1.3 s.
+
+### All of it
+
+744 more workers joined two minutes before the load, which went from nothing to 15 batches a second. **The service collapsed to 2.5 proofs a second,** fewer than the quarter had made.
+After 70 s over 570 jobs were live. Seven tenants' machines ran out of room for their witnesses, so we ended the run after about 90 s, before either kill. The 170 proofs that came all verified, with a median of 52 s.
+
+| from second 30 to 70 | |
+|---|---|
+| The six Garage nodes sent | 1.6 to 1.7 GB/s at the end, against 0.3 for the quarter |
+| Hedged requests | 27% |
+| A core thread | 12 to 37% busy |
+| A mark | about two a second in each cell |
+| Keys on a new worker's disk at the end | 80 to 190 MB, of the 1.9 GB that the three circuits have |
+
+So neither the leaders nor the workers' CPU was the limit. **We think that it was keys.** The new workers had fetched nothing while the service was idle, since each chunk had its four copies.
+Under load they were given chunks, and each had to download about 15 MB first. That filled the stores, which made slices, marks and other keys late. Late requests were then copied to yet more cold workers.
+The scheduler's model [had such a loop](event-driven-scheduler.md), and its remedy is not enough on real stores. We did not separate keys from slices in the stores' traffic, or try a load that rises slowly.
+
+What to try, in this order:
+
+1. Give each cell a budget for keys in flight, under which a request waits for a worker that has its keys. The backstop's copies need one too.
+2. Take keys off the stores that marks use. Coordinators already [serve them on an ordinary S3](inputs-from-standbys.md), and their links were nearly idle.
+3. Let idle workers fetch a share of the keys ahead, slowly.
+
+Over both runs 25 workers logged a lie, and 24 had been convicted when we stopped, with hundreds of jobs unfinished. No other worker was.
+
+**The benchmark got in the way.** It waits for a quiet fleet after each phase, which took up to three minutes, and cost us a start. We stopped it in that wait after the quarter, so the figures are from its log, and no evidence was replayed.
+It also takes a quintic circuit's witness for a quarter of its size, and keeps each until its proof has come. These runs took 345 core-hours.
