@@ -125,3 +125,32 @@ These circuits are so small that the default cuts most of them into chunks of 2^
 
 The gas is of one transaction on anvil, for a proof that the service made of 158 copies of `sha256`: 20,110,398 constraints, in the widest layout, padded to 2^25 rows, with three public inputs.
 The setup was powers of tau from a seed, which has the same verifier as the public ones. `contract` had foretold 674,980.
+
+## With the quintic layout, at 522e1c54
+
+`scripts/against-groth16 NAME --kernel fastest --earlier DIR --repeats 1 --json`, with 80150ee in `DIR`, three times for each circuit. The witnesses were new, from `make.mjs --seed 4151`.
+The fifteen commands ran side by side on 16 cores of a Zen 3, so with AVX2. The other 16 had the warm-up of [the autoscaler's sine](following-demand.md#on-a-machine-of-their-own). Every proof verified.
+
+| core-seconds | ark-groth16 | a whole job | the same at 80150ee | the worker | the same at 80150ee |
+|---|---|---|---|---|---|
+| `payments`, `--O1` | 7.49, 7.19, 7.82 | 1.67, 1.67, 1.48 | 7.12, 6.63, 6.55 | 1.46, 1.46, 1.29 | 6.64, 6.20, 6.13 |
+| `--O2` | 4.75, 4.45, 4.62 | 1.35, 1.43, 1.43 | 6.93, 6.93, 7.00 | 1.12, 1.22, 1.21 | 6.42, 6.43, 6.51 |
+| `sha256`, `--O1` | 1.33, 1.39, 1.40 | 1.33, 1.43, 1.39 | 2.96, 3.15, 3.19 | 1.15, 1.25, 1.20 | 2.70, 2.86, 2.91 |
+| `--O2` | 1.46, 1.38, 1.34 | 1.36, 1.29, 1.52 | 2.93, 3.10, 2.71 | 1.16, 1.11, 1.32 | 2.67, 2.83, 2.46 |
+| `curve`, `--O1` | 3.25, 3.40, 3.46 | 2.40, 2.42, 2.38 | 2.44, 2.33, 2.54 | 2.20, 2.23, 2.17 | 2.25, 2.15, 2.34 |
+| `--O2` | 3.23, 3.60, 3.13 | 2.11, 2.04, 2.10 | 2.57, 2.38, 2.20 | 1.91, 1.84, 1.91 | 2.38, 2.19, 2.02 |
+| `bigint`, `--O1` | 2.97, 2.79, 2.77 | 2.27, 2.21, 2.28 | 2.42, 2.29, 2.44 | 2.02, 1.96, 2.00 | 2.17, 2.04, 2.19 |
+| `--O2` | 2.94, 2.88, 3.00 | 3.81, 3.52, 3.57 | 3.69, 3.85, 3.73 | 3.40, 3.15, 3.21 | 3.35, 3.50, 3.38 |
+| `poseidon`, `--O1` | 6.00, 5.74, 5.97 | 0.61, 0.57, 0.62 | 3.25, 3.46, 3.04 | 0.48, 0.45, 0.49 | 3.01, 3.21, 2.81 |
+| `--O2` | 2.89, 2.86, 2.94 | 0.58, 0.56, 0.62 | 4.95, 5.11, 4.62 | 0.46, 0.45, 0.50 | 4.61, 4.75, 4.29 |
+
+| aim, with AVX2 | |
+|---|---|
+| `payments`: 0.4 of Groth16 | Met, at 0.31. |
+| The worker on `payments`: 0.25 of 80150ee's | Met, at 0.24. |
+| On `sha256`: 0.5 | Met, at 0.42. |
+| On the others: 0.85 | Met on `poseidon`. **Missed on `curve`, at 0.98, and on `bigint`, at 0.92.** |
+
+The machine had no IFMA, and several witnesses and the halo2 circuits were not run.
+
+**A trap.** For any kernel but `fastest`, `--earlier` gives the other commit the portable one. That suited b28f2c6, but 80150ee has AVX2, so `--kernel no-avx512` would flatter us. With `fastest` on this processor both sides had AVX2.

@@ -38,9 +38,35 @@ The first outage runs never ended. The model's tenants did not repeat a call tha
 
 ## Real processes
 
-`scripts/time-autoscale` has not yet given a figure. Its run of the sine had an unoptimized coordinator, and shared 32 cores with a load of 100 to 500. The fleet went from 7 machines to its ceiling of 16, and back to none. Jobs took up to 190 s, and one batch was never accepted, so the later ones were never published. We think that it gave up at a full queue, and made the script's tenant more patient.
+The first runs of `scripts/time-autoscale` gave no figure. That of the sine had an unoptimized coordinator, and shared 32 cores with a load of 100 to 500. The fleet went from 7 machines to its ceiling of 16, and back to none. Jobs took up to 190 s, and one batch was never accepted, so the later ones were never published. We think that it gave up at a full queue, and made the script's tenant more patient.
 
-`--outage --seconds 120 --gap 2 --gates 2^19` ran on that machine too, and was ended by hand with batches still unpublished. No job failed and no lie was found, but jobs with a target took 57 to 143 s, and were slow before the outage too. In both runs, often half of the machines or fewer were shown as ready. Run them again on a quiet machine.
+`--outage --seconds 120 --gap 2 --gates 2^19` ran on that machine too, and was ended by hand with batches still unpublished. No job failed and no lie was found, but jobs with a target took 57 to 143 s, and were slow before the outage too. In both runs, often half of the machines or fewer were shown as ready.
+
+## On a machine of their own
+
+Each ran once, on 16 or 18 of a Zen 3's 32 cores, while other measurements had the rest. Our copy of the script also printed each job's time.
+
+**The sine,** at 522e1c54, with `--gates 2^18`. Without IFMA the default of 2^20 would need about 28 cores at the peak, and the ceiling is 16, so we chose the smaller job beforehand.
+588 jobs had a median of 25.0 s, and the slowest took 44.3 s. The workers' CPU was 94.0% of 2,808 billed core-seconds. Eleven machines were ordered, and there was no verdict. So the first aim is met.
+The share is an upper bound, and not comparable with the simulator's 68%: it counts hedges, and the threads beside the proving one, which no machine's single core held back.
+
+| begun from second | warm-up | 0 | 60 | 120 | 180 | 240 | 300 | 360 | 420 | 480 | 540 |
+|---|---:|---:|---:|---:|---:|---:|---:|---:|---:|---:|---:|
+| jobs | 45 | 25 | 42 | 48 | 85 | 87 | 103 | 88 | 53 | 32 | 25 |
+| slowest, s | 54.1 | 12.4 | 42.6 | 44.3 | 33.7 | 31.7 | 30.1 | 23.2 | 2.7 | 9.5 | 11.9 |
+
+**The outage,** with `--outage --seconds 120 --gap 2 --gates 2^19`. At 522e1c54 it failed before its first job, with "send a valid token". The script adds a tenant and uses the token at once, but coordinators take up to a second to reread the file.
+Our copy then waited 3 s there. **The script itself still has that race.**
+
+At 04d9da7b, 68 jobs with a target had a median of 5.0 s, and the slowest took 22.8 s. The backlog's slowest took 115.3 s. No job failed, 21 machines were ordered, and there was no verdict. So the second aim is met.
+
+| begun from second | 0 | 15 | 30 | 45 | 60 | 75 | 90 | 105 |
+|---|---:|---:|---:|---:|---:|---:|---:|---:|
+| jobs | 9 | 9 | 7 | 5 | 6 | 13 | 11 | 8 |
+| slowest, s | 8.3 | 3.7 | 22.8 | 9.6 | 4.9 | 6.6 | 7.3 | 4.4 |
+
+The workers die at 30 s, and the leader at 40 s. The seven jobs of that quarter minute missed the target, and the other 61 kept it. That is too few to show 99% beside a backlog.
+The warm-up starts with no machine. Its jobs took up to 58.3 s, and still up to 12.2 s in its last 15 s.
 
 ## Choices that were not measured against each other
 

@@ -70,7 +70,39 @@ An earlier build had each part taken out by hand.
 With `--workers 48 --chunks 8 --phase-s 25 --load 0.5 --trouble hog,crowd`, no other tenant's job took over 17 s.
 `campaign run --cells 3 --log-gates 10` had 101 moves of a worker and 52 verdicts, and broke no promise.
 
-**Not measured on real processes:** the moving load, a frozen coordinator, and 10,000 workers. Our machine was too busy. For the first, give `bench` the options `--cells 4 --tenants 4 --skew 0.7 --swing --load 0.95`. For the second, add `--freeze-s 8` to [the command that kills one](cells.md#measurements).
+## On real processes
+
+[The commands](../docs/cells.md#figures) ran on 32 cores of a Zen 3, with the stores in memory and `--yardstick-runs 0`. In each run that ended, every proof verified and nobody was convicted.
+The runs of 04d9da7b shared one rented machine for 821 s, in which its cores waited 3,428 s in all for the host's. We do not know how that fell among them.
+
+**A coordinator fails.** These had 14 or 16 cores, beside a run of the autoscaler on the others. Each cell of the table is the slowest job from the ninth second on, in the coordinator's own cell and in the others. A usual job took 0.2 s.
+
+| | killed | frozen for 8 s |
+|---|---|---|
+| 522e1c54, seed 1 | **5.75** and 0.51 s | 2.90 and 0.65 s |
+| 04d9da7b, seed 1 | **5.75** and 0.56 s | 2.73 and 0.31 s |
+| seed 2 | 2.87 and 0.70 s | 2.89 and 0.46 s |
+| seed 3 | 2.92 and 0.64 s | 3.28 and 0.79 s |
+
+The aim of 1 s for the others is met. That of 5 s is met for a freeze, and **missed in two kills of four.** A kill costs either about 2.9 s or twice that, as it did [before lending](cells.md#measurements). We did not trace it.
+
+**The load moves.** Each cell's workers were read from `/v1/workers?cell=N` about once a second, and the workers' CPU from the operating system.
+
+| | busy: before, after the move | the new hot cell's workers | median job, slowest |
+|---|---|---|---|
+| 24 workers, seed 1 | 60%, 75% | 2, then 12 after 7 s and 14 after 13 s, then 12 to 15 | 2.3 s, 5.8 s |
+| 12 workers on 14 cores, with `--in-flight 16 --jobs 240` in place of `--load` | 71%, 70% | 1, then 8 after 13 s | 6.8 s, 10.8 s |
+| 24 workers, seed 2 | | cut off after 140 s, near job 136 of 360 | one took 5.6 s |
+| 24 workers, seed 3 | | cut off after 140 s, near job 73 of 360 | one took 16 s |
+| 522e1c54, 12 workers on 16 cores, `--capacity-jobs 8 --jobs 200` | | cut off after 125 s, near job 193 | |
+
+**The aim of 80% busy is missed.** In the first run the offered load may be the limit, since it is a share of a capacity that errs low. In the second, 16 jobs were always under way. Neither had a run with one cell beside it.
+The fleet settled within 15 s in both. By the simulator's rule, which takes the load at its word, the first needed 15 workers, and had them once, after 24 s.
+
+The limits of time were ours, and the first run took 116 s. Seeds 2 and 3 ran last and were far slower, even in their uploads: 0.7 to 1.4 s against 0.2. In seed 3 a leader also lost touch with the other cells. We suspect the host, but cannot rule out the service. Run them again.
+
+**10,000 workers and 200 tenants,** in one run. All had joined after 27.6 s, and 600 jobs of 16 tiny chunks took 16.8 s: median 1.7 s, slowest 2.8 s. A coordinator's peak was 893 MiB.
+We chose eight cells, since one leader had [failed with 4,000 workers](event-driven-scheduler.md) and jobs of 256 chunks. The fleet was almost idle, so this shows that the leaders hold so many workers, and not that they can keep them busy.
 
 ## What failed
 

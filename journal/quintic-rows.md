@@ -30,7 +30,7 @@ The last was found by accident: `--O2` gave a fifth fewer rows than `--O1`. Unde
 | `curve`, which stays `six` | 83,583 | 75,972 | | |
 | `bigint`, which stays `bits` | 86,720 | 113,705 | 133,732 | 173,659 |
 
-[The CPU](../docs/quintic.md#what-it-gains) meets the aim of 0.25 on `payments`, and is at the aim of 0.5 on `sha256`. `curve` and `bigint` miss theirs of 0.85: they keep their layouts, and their time is in MSMs.
+[The CPU](../docs/quintic.md#what-it-gains) with AVX2 meets the aims of 0.25 on `payments` and 0.5 on `sha256`. `curve` and `bigint` miss theirs of 0.85: they keep their layouts, and their time is in MSMs. [Every run](against-groth16.md#with-the-quintic-layout-at-522e1c54) is beside Groth16's.
 
 Converting 19.6 million constraints on eight threads took 352 s of CPU and 1.4 GB, beside the mapped file of 2.9 GB. It took 178 s on a machine with five times as much work as cores, so the aim of 90 s is not yet shown.
 
@@ -86,3 +86,17 @@ Nanoseconds a row of `payments` in chunks of 2^16, with both versions sharing on
 The table that a chunk sends is then up to four times as large, and at most 32 KB.
 
 `shardproof prove` still spends about 30% of its time on reading, cutting, planning and slicing. It plans only in order to report the size of the slices. That was left as it is.
+
+## On a busy machine
+
+The first figures of the workers' CPU, as a share of 80150ee's, and still the only ones with IFMA. Each cell has two runs of `cargo bench -p shardproof-prover --bench costs -- powers 17 FOLDER`.
+Both versions shared one core of a very busy Zen 4, so a figure may be off by a fifth.
+
+| | AVX-512 IFMA | AVX2 |
+|---|---|---|
+| `payments` | 0.22, 0.25 | 0.20, 0.22 |
+| `payments`, `--O2` | 0.19, 0.21 | 0.16, 0.19 |
+| `poseidon` | 0.15, 0.22 | 0.19, 0.23 |
+| `sha256` | 0.50, 0.51 | 0.43, 0.48 |
+| `curve` | 0.92, 1.03 | 0.92, 1.00 |
+| `bigint` | 0.81, 0.93 | 1.02, 1.14 |
