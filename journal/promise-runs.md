@@ -6,6 +6,28 @@ The machine had 32 cores, and was busy with other work. A run with no `--faults`
 Every commit that this page names under "With the fixes", but for 1d2e3f7, was a step on the way to 1d2e3f7 and is **not in the history**. So those runs cannot be repeated on the same code.
 7702f26+ is that step with the `deploy/` scripts of 51f2683.
 
+## Plain faults and overload together, on 04d9da7b
+
+Somebody who wrote none of the service made one run, with a fresh seed, and did not repeat it. **Four promises broke, and all four are open.** No proof was wrong, and no job was lost.
+
+| commit | `scripts/check-promises` | calls | jobs | faults | terms | proofs verified | verdicts | broken (cases) |
+|---|---|---|---|---|---|---|---|---|
+| 04d9da7b | `--seed 882683 --minutes 5 --cells 3 --faults plain,overload` | 138,616 | 10,801 | 82 | 52 | 10,505 | 57 | P8 (1), P14 (2), P71 (1), P89 (1) |
+
+| what broke | what the record shows |
+|---|---|
+| P14 | Two spans of proved batches failed as `inconsistent_witness`. Batch 191 only ever had a bad witness. It failed, was retried, and was published with the proof of batch 190, which has the same statement. By their sizes, both spans held 191, so its bad witness seems to have been kept and stacked. [The documents](../docs/spans.md) say that a batch that repeats a statement is a span by itself. Each span was made again of its first half, and published within a second. |
+| P8, P71 | A tenant that wants only spans had batch 205 fail just as its writes stopped. Batch 206 then stayed `queued` for 182 s, with no fault and an idle fleet, since no span passes a failed batch. It was `spanned` as soon as the tenant filled its gaps. Other tenants' batches behind a failure are proved meanwhile. Either the service or these two promises must change. |
+| P89 | The second flood had 16.2 proofs a second in its calm time, against 54.3 afterwards. It began during a blackout, which ended 28 s before the flood did, and the busy phase before it had too little calm time for a rate. So this may be a slow recovery and not the overload. The cause was not established. |
+
+The first overload had too little calm time for any rate. Disks are in memory, so there was no power cut. The plain faults gave one old disk, two empty ones and two blackouts. Rollbacks of a whole store do not go with overload, and were left out.
+
+Three changes were also read, and not tested by themselves.
+
+- ccc32177 gives `--spread` to the test of redone work. It is as strict: no assertion changed, and it still demands a redone line. It no longer uses the default placement.
+- 8323d97c showed no way to lose a block. A check that succeeds, but was queued again meanwhile, keeps its count of errors. So `garage-node` may for a while take a peer to lack a block that it has.
+- In 04d9da7b, a port that is still taken after ten seconds does not stop the script. It goes on, and may clear the folder under the old server, as it did before.
+
 ## With stacked batches, spans, lots, lending, shares and an autoscaler
 
 A reviewer who wrote none of the service made these 18 runs, in this order. They had 545,420 calls, 25,050 jobs, 844 faults, 23,176 verified proofs and 697 verdicts.
