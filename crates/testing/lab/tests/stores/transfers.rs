@@ -1,6 +1,7 @@
 //! Transfers that are slow, that break, or that the store fails with an error.
 
 use std::fs;
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
@@ -65,11 +66,15 @@ impl Site {
     }
 
     /// Flips a bit in the file of the block that holds these bytes, as a disk would.
+    /// Garage renames other files meanwhile: from `.tmp…` once written, and to `.corrupted`.
     fn spoil_block(&self, part: &[u8]) {
-        let holds =
-            |file: &PathBuf| fs::read(file).unwrap().windows(64).any(|it| *it == part[..64]);
+        let is_block = |file: &Path| file.extension().is_none_or(|it| it == "zst");
+        let holds = |file: &Path| match fs::read(file) {
+            Err(error) if error.kind() == ErrorKind::NotFound => false,
+            read => read.unwrap().windows(64).any(|it| *it == part[..64]),
+        };
         let mut blocks = files(&self.dir.path().join("garage/data"));
-        blocks.retain(holds);
+        blocks.retain(|file| is_block(file) && holds(file));
         let [block] = &blocks[..] else { panic!("they are in {blocks:?}") };
         let mut bytes = fs::read(block).unwrap();
         bytes[1000] ^= 1;
