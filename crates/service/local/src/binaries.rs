@@ -5,11 +5,12 @@ use std::path::{Path, PathBuf};
 /// The name of the lab's binary.
 pub const LAB: &str = "shardproof-lab";
 /// The subcommands that are run with it, and not with `shardproof`.
-pub const LAB_COMMANDS: [&str; 13] = [
+pub const LAB_COMMANDS: [&str; 14] = [
     "demo",
     "demo-market",
     "bench",
     "bench-blame",
+    "bench-sum",
     "rogue",
     "hive",
     "pact",

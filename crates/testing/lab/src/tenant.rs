@@ -47,6 +47,15 @@ pub struct Batch {
     pub witnesses: Vec<TempPath>,
 }
 
+/// A batch that the service has acknowledged.
+pub struct Sent {
+    number: u64,
+    public: Vec<Fr>,
+    due: Instant,
+    witness_bytes: u64,
+    acknowledged_after: Duration,
+}
+
 /// A proof that this side has verified against its own public inputs.
 #[derive(Clone)]
 pub struct Proved {
@@ -134,22 +143,30 @@ impl Tenant {
         options: SubmitOptions,
         due: Instant,
     ) -> Result<Proved> {
-        let Submitted { witness_bytes, .. } = self
-            .client
-            .submit_all(self.circuit.id, batch.number, &batch.witnesses, options)
-            .await?;
-        let acknowledged_after = due.elapsed();
-        let status = self.client.wait(batch.number).await?;
+        self.await_proof(self.send(batch, options, due).await?).await
+    }
+
+    /// Its first half, after which the batch's witnesses are not needed.
+    pub async fn send(&self, batch: &Batch, options: SubmitOptions, due: Instant) -> Result<Sent> {
+        let (number, public) = (batch.number, batch.public.clone());
+        let Submitted { witness_bytes, .. } =
+            self.client.submit_all(self.circuit.id, number, &batch.witnesses, options).await?;
+        Ok(Sent { number, public, due, witness_bytes, acknowledged_after: due.elapsed() })
+    }
+
+    /// Its second half.
+    pub async fn await_proof(&self, sent: Sent) -> Result<Proved> {
+        let Sent { number, public, due, witness_bytes, acknowledged_after } = sent;
+        let status = self.client.wait(number).await?;
         if status.state != JobState::Published {
             bail!(
                 "it failed: {}",
                 status.failure.map_or("skipped".into(), |failure| failure.reason)
             );
         }
-        let proof = self.client.proof(batch.number).await?.proof;
+        let proof = self.client.proof(number).await?.proof;
         let fetched_after = due.elapsed();
-        let (key, public, decoded) =
-            (self.key.clone(), batch.public.clone(), Proof::from_bytes(&self.key, &proof)?);
+        let (key, decoded) = (self.key.clone(), Proof::from_bytes(&self.key, &proof)?);
         tokio::task::spawn_blocking(move || verify(&key, &public, &decoded)).await??;
         Ok(Proved { status, proof, witness_bytes, acknowledged_after, fetched_after })
     }

@@ -80,7 +80,8 @@ impl Copies {
         2 + self.copies * (self.wires - 1)
     }
 
-    fn witness_len(&self) -> u32 {
+    /// How many values a witness of the whole has.
+    pub fn witness_len(&self) -> u32 {
         self.first_link() + self.copies * self.links()
     }
 

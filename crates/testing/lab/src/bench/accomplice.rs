@@ -10,7 +10,7 @@ use shardproof_circuit::generate::Kind;
 use shardproof_client::RegisterOptions;
 use shardproof_client::{ClientConfig, SubmitOptions};
 
-use super::sender::Sender;
+use super::sender::{Sender, Stocked};
 use crate::rogue::ACCOMPLICE;
 use crate::workload::Workload;
 
@@ -38,7 +38,9 @@ impl Accomplice {
         let stream = |_| async {
             while !is_over.load(Relaxed) {
                 let batch = submitter.batches().next(1, &self.dir)?;
-                submitter.prove(&batch, SubmitOptions::default(), Instant::now()).await?;
+                submitter
+                    .prove(Stocked { batch, room: None }, SubmitOptions::default(), Instant::now())
+                    .await?;
             }
             anyhow::Ok(())
         };

@@ -14,13 +14,14 @@ use shardproof_circuit::Digest;
 use shardproof_client::{CircuitInfo, ClientConfig, RegisterOptions, Slicing, SubmitOptions};
 use shardproof_protocol::Address;
 use shardproof_protocol::api::VerdictSummary;
+use shardproof_verifier::Fr;
 use tempfile::TempDir;
 use tokio::process::Command;
 
 use super::observer::Observer;
 use super::report::Outcome;
-use super::sender::{Registered, Submitter};
-use crate::tenant::{Batch, Batches};
+use super::sender::{Registered, Stocked, Submitter};
+use crate::tenant::Batches;
 use crate::workload::Workload;
 
 /// A `shardproof` binary, and where and as whom it calls.
@@ -113,11 +114,10 @@ impl CommandLineTenant {
         Ok(Self { commands, circuit, batches, folder })
     }
 
-    async fn verify(&self, batch: &Batch, folder: &Path) -> Result<()> {
+    async fn verify(&self, public: &[Fr], witnesses: usize, folder: &Path) -> Result<()> {
         let each = self.circuit.public_inputs as usize;
-        let public: Vec<_> = batch.public.iter().map(ToString::to_string).collect();
-        let lists: Vec<_> =
-            (0..batch.witnesses.len()).map(|at| &public[at * each..][..each]).collect();
+        let public: Vec<_> = public.iter().map(ToString::to_string).collect();
+        let lists: Vec<_> = (0..witnesses).map(|at| &public[at * each..][..each]).collect();
         let json = match lists[..] {
             [only] => serde_json::to_vec(only),
             _ => serde_json::to_vec(&lists),
@@ -140,7 +140,12 @@ impl Submitter for CommandLineTenant {
         &self.batches
     }
 
-    async fn prove(&self, batch: &Batch, options: SubmitOptions, due: Instant) -> Result<Outcome> {
+    async fn prove(
+        &self,
+        stocked: Stocked,
+        options: SubmitOptions,
+        due: Instant,
+    ) -> Result<Outcome> {
         #[derive(Deserialize)]
         struct Status {
             attempts: u32,
@@ -149,6 +154,8 @@ impl Submitter for CommandLineTenant {
             reply_bytes_per_chunk: u64,
             acknowledged_at: u64,
         }
+        let batch = &stocked.batch;
+        let (public, count) = (batch.public.clone(), batch.witnesses.len());
         let (number, folder) = (batch.number, TempDir::new()?);
         let mut submit = format!("submit --batch {number} --circuit {}", self.circuit.id);
         submit.extend(options.deadline.map(|limit| format!(" --deadline {}", limit.as_secs())));
@@ -158,13 +165,14 @@ impl Submitter for CommandLineTenant {
         let witnesses: Vec<_> = batch.witnesses.iter().map(|file| ("--witness", &**file)).collect();
         self.commands.run::<IgnoredAny>(&submit, &witnesses).await?;
         let upload_s = due.elapsed().as_secs_f64();
+        stocked.discard();
 
         let (fetch, proof) =
             (format!("proof --wait --batch {number}"), folder.path().join("proof"));
         self.commands.run::<IgnoredAny>(&fetch, &[("--proof", &proof)]).await?;
         let latency_s = due.elapsed().as_secs_f64();
 
-        self.verify(batch, folder.path()).await?;
+        self.verify(&public, count, folder.path()).await?;
         let status: Status = self.commands.run(&format!("status --batch {number}"), &[]).await?;
         let proof = fs::read(proof)?;
         Ok(Outcome {

@@ -13,7 +13,7 @@ use crate::cluster::Cluster;
 use crate::process::Usage;
 
 /// Totals since the processes began, those that have died included.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct Reading {
     pub workers: Usage,
     /// Unknown on separate machines.
@@ -25,6 +25,8 @@ pub enum Readings {
     Processes(Arc<Cluster>),
     /// What workers say of themselves. A worker that dies takes its last half second with it.
     Reports { operator: Observer, latest: Mutex<HashMap<Address, Usage>> },
+    /// Another part of the run reads them.
+    Elsewhere,
 }
 
 /// Reads its source all the time, to catch peaks of memory and workers that are about to die.
@@ -40,6 +42,7 @@ impl Meter {
         let least_gap = match *source {
             Readings::Processes(_) => Duration::from_millis(20),
             Readings::Reports { .. } => Duration::from_millis(500),
+            Readings::Elsewhere => return Self { source, _sampler: sampler },
         };
         sampler.spawn(async move {
             loop {
@@ -62,6 +65,7 @@ impl Meter {
 impl Readings {
     async fn read(&self) -> Result<Reading> {
         match self {
+            Self::Elsewhere => Ok(Reading::default()),
             Self::Processes(cluster) => {
                 let cluster = cluster.clone();
                 let read = move || Reading {

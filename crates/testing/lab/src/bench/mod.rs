@@ -15,9 +15,12 @@ mod network;
 mod observer;
 mod options;
 mod phase;
+mod record;
 mod report;
 mod roster;
 mod sender;
+mod start;
+mod summary;
 mod yardstick;
 
 use std::fs;
@@ -43,6 +46,7 @@ use local::Local;
 use meter::{Meter, Reading, Readings};
 use observer::Observer;
 use phase::{Measured, Phase, Planned, Rig};
+use record::{Line, Record};
 use report::Sample;
 use roster::Roster;
 use sender::Sender;
@@ -50,6 +54,7 @@ use sender::Sender;
 pub use network::Network;
 pub use options::{Options, Scenario};
 pub use report::Report;
+pub use summary::Summary;
 
 /// So many circuits are warmed up at once.
 const WARMING: usize = 4;
@@ -80,8 +85,6 @@ pub async fn run(options: Options, binary: &Path, dir: &Path) -> Result<Report> 
     }
     let (rig, circuit) = (Arc::new(rig), &workload.circuit);
     let options = &rig.options;
-    let mut seen_verdicts = Vec::new();
-    rig.operator.new_verdicts(&mut seen_verdicts).await?;
 
     tracing::info!("registering the circuits");
     let shards = format!("shards-{}", Digest::of(binary.as_os_str().as_encoded_bytes()));
@@ -106,7 +109,13 @@ pub async fn run(options: Options, binary: &Path, dir: &Path) -> Result<Report> 
     if let Some(local) = &rig.local {
         local.await_lies().await?;
     }
-    for verdict in rig.operator.new_verdicts(&mut seen_verdicts).await? {
+    for verdict in rig.operator.new_verdicts(&mut rig.earlier_verdicts.clone()).await? {
+        report.convicted.push(verdict.worker);
+        rig.record.write(&Line::Convicted(verdict.clone()))?;
+        let tenant = names.iter().position(|name| *name == verdict.tenant).unwrap_or(0);
+        if !options.plays(tenant % options.tenants()) {
+            continue;
+        }
         let config = credentials.operator(&urls)?;
         let checked = match other {
             Some(binary) => {
@@ -114,8 +123,9 @@ pub async fn run(options: Options, binary: &Path, dir: &Path) -> Result<Report> 
             }
             None => check_evidence(&Client::new(config)?, &verdict).await,
         };
-        report.errors.extend(checked.err().map(|error| format!("{error:#}")));
-        report.convicted.push(verdict.worker);
+        let error = checked.err().map(|error| format!("{error:#}"));
+        report.errors.extend(error.clone());
+        rig.record.write(&Line::Replayed { evidence: verdict.evidence, error })?;
     }
     report.convicted.sort_unstable();
     report.convicted.dedup();
@@ -171,10 +181,14 @@ async fn connect(
     let operator = Observer::new(credentials.operator(&urls)?)?;
     let meter = Meter::start(match &local {
         Some(local) => Readings::Processes(local.cluster.clone()),
+        None if !options.meters() => Readings::Elsewhere,
         None => Readings::Reports { operator: operator.clone(), latest: Default::default() },
     });
+    let (record, mut earlier_verdicts) = (Record::create(options.record.as_deref())?, Vec::new());
+    operator.new_verdicts(&mut earlier_verdicts).await?;
+    let dir = dir.to_owned();
     Ok((
-        Rig { options, dir: dir.to_owned(), operator, meter, local, accomplice: None },
+        Rig { options, dir, operator, meter, record, earlier_verdicts, local, accomplice: None },
         credentials,
         urls,
     ))

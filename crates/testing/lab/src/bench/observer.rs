@@ -57,10 +57,10 @@ impl Counts {
         }
         Self {
             epoch: self.epoch,
-            requests: self.requests - earlier.requests,
-            hedges: self.hedges - earlier.hedges,
-            proofs: self.proofs - earlier.proofs,
-            core_busy_us: self.core_busy_us - earlier.core_busy_us,
+            requests: self.requests.saturating_sub(earlier.requests),
+            hedges: self.hedges.saturating_sub(earlier.hedges),
+            proofs: self.proofs.saturating_sub(earlier.proofs),
+            core_busy_us: self.core_busy_us.saturating_sub(earlier.core_busy_us),
         }
     }
 }

@@ -13,6 +13,7 @@ use shardproof_prover::Scheme;
 
 use super::arrivals::Shares;
 use super::network::{self, Network};
+use super::start::StartAt;
 use crate::faults::Seat;
 use crate::workload;
 
@@ -150,9 +151,13 @@ pub struct Options {
     /// Play only every Nth tenant, from number I on. Give each of N machines the same other options.
     #[arg(long, value_name = "I/N", requires_all = ["join", "start_at"], conflicts_with = "load", help_heading = "Separate machines")]
     pub part: Option<Seat>,
-    /// Start the timed jobs at this time, in seconds since 1970.
-    #[arg(long, value_name = "SECONDS", help_heading = "Separate machines")]
-    pub start_at: Option<u32>,
+    /// Start the timed jobs at this time, in seconds since 1970. Or name a file, and write the time
+    /// into it once every part has logged that it is ready.
+    #[arg(long, value_name = "SECONDS|FILE", help_heading = "Separate machines")]
+    pub start_at: Option<StartAt>,
+    /// Write a line to this file as each timed batch ends, for `bench-sum`.
+    #[arg(long, value_name = "FILE", help_heading = "Separate machines")]
+    pub record: Option<PathBuf>,
 }
 
 #[derive(Clone, Debug, clap::Args)]
@@ -194,7 +199,7 @@ pub struct LoadOptions {
     /// The size of the backlog that measures capacity.
     #[arg(long, default_value = "16", value_parser = size::parse::<usize>)]
     pub capacity_jobs: usize,
-    /// Disk for witnesses that are made ahead. Beyond it they are made while jobs run.
+    /// Disk for witnesses, but at least one batch's. Further batches wait until earlier ones are acknowledged.
     #[arg(long, default_value_t = 12.0, value_parser = positive)]
     pub witness_gib: f64,
 }
@@ -304,6 +309,11 @@ impl Options {
     /// Whether this machine sends the jobs of the tenant with this number.
     pub(super) fn plays(&self, tenant: usize) -> bool {
         self.part.is_none_or(|part| tenant as u64 % part.fleet == part.index)
+    }
+
+    /// Whether this machine meters the service. Listing a large fleet costs the leaders, so only one does.
+    pub(super) fn meters(&self) -> bool {
+        self.plays(0)
     }
 
     pub(super) fn shares(&self) -> Shares {

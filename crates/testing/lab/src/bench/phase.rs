@@ -3,8 +3,7 @@
 use std::fs;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::time::{Duration, Instant, UNIX_EPOCH};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use futures::{FutureExt, StreamExt, stream};
@@ -19,16 +18,17 @@ use super::local::Local;
 use super::meter::{Meter, Reading};
 use super::observer::{Counts, Observer};
 use super::options::Options;
+use super::record::{Line, Record};
 use super::report::Job;
-use super::sender::Sender;
-use crate::tenant::Batch;
+use super::sender::{Sender, Stocked};
+use super::summary::TARGET_S;
 
 /// With more jobs than this, timelines are read only when they are needed.
 const JOBS_WITH_BARRIERS: usize = 50;
 /// So many witnesses are made at once.
 const MAKERS: usize = 4;
-/// At a set rate, a witness is begun at least so long before it is due.
-const HEAD_START: Duration = Duration::from_secs(1);
+/// How often a record gets the workers' CPU and the new verdicts.
+const BETWEEN_LOOKS: Duration = Duration::from_secs(2);
 
 /// What all phases of a run share.
 pub struct Rig {
@@ -36,6 +36,9 @@ pub struct Rig {
     pub dir: PathBuf,
     pub operator: Observer,
     pub meter: Meter,
+    pub record: Record,
+    /// How many each cell had before the run.
+    pub earlier_verdicts: Vec<usize>,
     pub local: Option<Local>,
     pub accomplice: Option<Accomplice>,
 }
@@ -83,7 +86,7 @@ impl Rig {
         let options = &self.options;
         let witnesses = options.workload.witnesses;
         let bytes = phase.jobs.iter().scan(0, |sum, job| {
-            *sum += 32 * self.gates(&job.tenant);
+            *sum += u64::from(witnesses) * job.tenant.witness_bytes;
             Some(*sum as f64)
         });
         let fitting = bytes.take_while(|&sum| sum <= options.load.witness_gib * f64::from(1 << 30));
@@ -95,7 +98,6 @@ impl Rig {
         let (made, mut stock) = mpsc::unbounded_channel();
         let (room, dir, mut maker) =
             (Arc::new(Semaphore::new(ahead)), self.dir.clone(), JoinSet::new());
-        let ended = Arc::new(AtomicUsize::new(0));
         let (places, planned) = (room.clone(), phase.jobs.clone());
         let make = move |job: Planned| {
             let (places, dir) = (places.clone(), dir.clone());
@@ -113,33 +115,22 @@ impl Rig {
             tokio::time::sleep(Duration::from_millis(5)).await;
         }
 
-        if let Some(at) = options.start_at.filter(|_| phase.is_timed) {
-            let left = Duration::from_secs(at.into()).checked_sub(UNIX_EPOCH.elapsed()?);
-            tokio::time::sleep(
-                left.context("--start-at passed during the set-up; give a later one")?,
-            )
-            .await;
+        let is_recorded = phase.is_timed && options.record.is_some();
+        if is_recorded {
+            for Planned { tenant, due } in &phase.jobs {
+                let (kind, due_s) = (tenant.kind.clone(), due.map(|due| due.as_secs_f64()));
+                self.record.write(&Line::Planned { kind, due_s })?;
+            }
         }
+        let agreed = match &options.start_at {
+            Some(at) if phase.is_timed => Some(at.wait().await?),
+            _ => None,
+        };
 
-        let ready = self.operator.workers().await?.into_iter().filter(|worker| worker.connected);
-        let threads: u32 = ready.map(|worker| worker.threads).sum();
-        let earlier = self.operator.counts().await?;
-        let (before, start) = (self.meter.read().await?, Instant::now());
-        // At a set rate, a job that is due gets its witness though earlier ones still fill the disk.
-        if let Arrivals::Even(_) | Arrivals::Poisson(_) = phase.arrivals {
-            let later: Vec<_> = phase.jobs.iter().skip(ahead).flat_map(|job| job.due).collect();
-            let ended = ended.clone();
-            maker.spawn(async move {
-                let mut added = 0;
-                for (needed, due) in (1..).zip(later) {
-                    tokio::time::sleep_until((start + due.saturating_sub(HEAD_START)).into()).await;
-                    if ended.load(Relaxed) + added < needed {
-                        room.add_permits(1);
-                        added += 1;
-                    }
-                }
-            });
-        }
+        let fleet = if options.meters() { self.operator.workers().await? } else { Vec::new() };
+        let threads: u32 = fleet.iter().filter(|it| it.connected).map(|it| it.threads).sum();
+        let earlier = self.counts().await?;
+        let (before, start) = (self.meter.read().await?, agreed.unwrap_or_else(Instant::now));
         let send_all = async {
             let mut running = JoinSet::new();
             for number in 0..count {
@@ -149,12 +140,26 @@ impl Rig {
                     local.before_job(number).await?;
                 }
                 let due = due.map_or_else(Instant::now, |due| start + due);
-                let (rig, ended) = (self.clone(), ended.clone());
+                let rig = self.clone();
+                let (room, place) = match phase.arrivals {
+                    Arrivals::InFlight(_) => (None, Some(place)),
+                    _ => (Some(place), None),
+                };
+                let record = if phase.is_timed { rig.record.clone() } else { Record::default() };
                 running.spawn(async move {
                     if due > Instant::now() {
                         tokio::time::sleep_until(due.into()).await;
                     }
-                    let job = rig.prove(&tenant, batch, due, start).boxed().shared();
+                    let job = Job {
+                        tenant: tenant.name.clone(),
+                        batch: batch.number,
+                        due_s: (due - start).as_secs_f64(),
+                        sent_late_s: due.elapsed().as_secs_f64(),
+                        gates: rig.gates(&tenant),
+                        ..Job::default()
+                    };
+                    let job =
+                        rig.prove(&tenant, Stocked { batch, room }, due, job).boxed().shared();
                     let strike = async {
                         match (&rig.local, phase.strike_within) {
                             (Some(local), Some(within)) => {
@@ -167,8 +172,9 @@ impl Rig {
                     tracing::info!("{} {}/{count}: {job}", phase.name, number + 1);
                     let job = rig.with_timeline(&tenant, job).await;
                     drop(place);
-                    ended.fetch_add(1, Relaxed);
-                    struck.and(job).map(|job| (number, job))
+                    let job = struck.and(job)?;
+                    record.write(&Line::Ended { number, job: job.clone().into() })?;
+                    Ok((number, job))
                 });
             }
             running.join_all().await.into_iter().collect::<Result<Vec<_>>>()
@@ -180,17 +186,28 @@ impl Rig {
             }
         };
         let send_all = async {
-            tokio::select! { jobs = send_all => jobs, Err(error) = kill => Err(error) }
+            tokio::select! {
+                jobs = send_all => jobs,
+                Err(error) = kill => Err(error),
+                Err(error) = self.watch(start, before), if is_recorded => Err(error),
+            }
         };
         let mut jobs = match &self.accomplice {
             Some(accomplice) => accomplice.beside(send_all).await??,
             None => send_all.await?,
         };
         let elapsed = start.elapsed();
-        let counts = self.operator.counts().await?.since(&earlier);
+        let counts = self.counts().await?.since(&earlier);
         jobs.sort_by_key(|&(number, _)| number);
         // Work that is still running was caused by these jobs, and is theirs to pay for.
-        self.operator.await_quiet().await?;
+        // Where others send jobs too, the fleet is never quiet.
+        if options.part.is_none() {
+            self.operator.await_quiet().await?;
+        }
+        let after = self.meter.read().await?;
+        if is_recorded {
+            self.record_cpu(start, before, after)?;
+        }
         let latencies = jobs.iter().flat_map(|(_, job)| &job.outcome).map(|job| job.latency_s);
         let is_alone = phase.arrivals == Arrivals::InFlight(1);
         let busy_s = if is_alone { latencies.sum() } else { elapsed.as_secs_f64() };
@@ -199,46 +216,79 @@ impl Rig {
             counts,
             jobs: jobs.into_iter().map(|(_, job)| job).collect(),
             before,
-            after: self.meter.read().await?,
+            after,
             elapsed,
             witnesses_made_late: phase.jobs.iter().skip(ahead).flat_map(|job| job.due).count(),
         })
+    }
+
+    async fn counts(&self) -> Result<Counts> {
+        if self.options.meters() { self.operator.counts().await } else { Ok(Counts::default()) }
+    }
+
+    /// Keeps the record up to date, in case the run is stopped. It ends only if that cannot be written.
+    async fn watch(&self, start: Instant, before: Reading) -> Result<()> {
+        let tick = async {
+            loop {
+                self.record.write(&Line::Clock { at_s: start.elapsed().as_secs_f64() })?;
+                tokio::time::sleep(BETWEEN_LOOKS).await;
+            }
+        };
+        let look = async {
+            let mut seen = self.earlier_verdicts.clone();
+            loop {
+                tokio::time::sleep(BETWEEN_LOOKS).await;
+                // A service that is down now is asked again.
+                if let Ok(now) = self.meter.read().await {
+                    self.record_cpu(start, before, now)?;
+                }
+                for verdict in self.operator.new_verdicts(&mut seen).await.unwrap_or_default() {
+                    self.record.write(&Line::Convicted(verdict))?;
+                }
+            }
+        };
+        tokio::select! { failed = tick => failed, failed = look, if self.options.meters() => failed }
+    }
+
+    fn record_cpu(&self, start: Instant, before: Reading, now: Reading) -> Result<()> {
+        let at_s = start.elapsed().as_secs_f64();
+        let cpu_s = (now.workers.cpu_us - before.workers.cpu_us) as f64 / 1e6;
+        if self.options.meters() {
+            self.record.write(&Line::Workers { at_s, cpu_s })
+        } else {
+            Ok(())
+        }
     }
 
     fn gates(&self, tenant: &Sender) -> u64 {
         u64::from(self.options.workload.witnesses) * tenant.submitter.circuit().gates
     }
 
-    async fn prove(&self, tenant: &Sender, batch: Batch, due: Instant, start: Instant) -> Job {
+    async fn prove(&self, tenant: &Sender, stocked: Stocked, due: Instant, job: Job) -> Job {
         let options = SubmitOptions {
             slicing: self.options.slicing.unwrap_or_default(),
             deadline: Some(Duration::from_secs(self.options.deadline_s)),
         };
-        let sent_late_s = due.elapsed().as_secs_f64();
-        let proved = tenant.submitter.prove(&batch, options, due).await.and_then(|proved| {
+        let proved = tenant.submitter.prove(stocked, options, due).await.and_then(|proved| {
             ensure!(proved.attempts > 0, "its statement had been proved before");
             Ok(proved)
         });
         if proved.is_err() {
-            tenant.submitter.abandon(batch.number).await;
+            tenant.submitter.abandon(job.batch).await;
         }
-        Job {
-            tenant: tenant.name.clone(),
-            batch: batch.number,
-            due_s: (due - start).as_secs_f64(),
-            sent_late_s,
-            gates: self.gates(tenant),
-            error: proved.as_ref().err().map(|error| format!("{error:#}")),
-            outcome: proved.ok(),
-            time: Vec::new(),
-            answers: Default::default(),
-            unused: Vec::new(),
-        }
+        let error = proved.as_ref().err().map(|error| format!("{error:#}"));
+        Job { error, outcome: proved.ok(), ..job }
     }
 
     async fn with_timeline(&self, tenant: &Sender, mut job: Job) -> Result<Job> {
-        let Options { jobs, timelines, .. } = &self.options;
-        if job.had_failed_attempt() || timelines.is_some() || *jobs <= JOBS_WITH_BARRIERS {
+        let Options { jobs, timelines, record, .. } = &self.options;
+        let is_slow = job.outcome.as_ref().is_some_and(|it| it.latency_s > TARGET_S);
+        let is_wanted = record.is_some() && (is_slow || job.is_sampled());
+        if job.had_failed_attempt()
+            || is_wanted
+            || timelines.is_some()
+            || *jobs <= JOBS_WITH_BARRIERS
+        {
             // A new leader has forgotten it. Every lie in the job then counts as used.
             let timeline = tenant.timeline(job.batch).await.unwrap_or_default();
             if let Some(dir) = timelines {

@@ -15,7 +15,7 @@ use crate::rogue::Record;
 use crate::tenant::Proved;
 
 /// With fewer, the 99th percentile would rest on one or two jobs.
-const JOBS_FOR_P99: usize = 300;
+pub(super) const JOBS_FOR_P99: usize = 300;
 /// The text names so many tenants, the slowest first.
 const TENANTS_SHOWN: usize = 8;
 
@@ -100,7 +100,7 @@ pub struct Report {
     pub each_job: Vec<Job>,
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Job {
     pub tenant: String,
     pub batch: u64,
@@ -173,6 +173,11 @@ impl From<Proved> for Outcome {
 }
 
 impl Job {
+    /// Whether a record has its timeline, however it went.
+    pub fn is_sampled(&self) -> bool {
+        self.batch.is_multiple_of(8)
+    }
+
     pub fn had_failed_attempt(&self) -> bool {
         self.outcome.as_ref().is_none_or(|outcome| outcome.attempts > 1)
     }
@@ -203,7 +208,12 @@ impl Sample {
     }
 
     pub fn p99(&self) -> f64 {
-        self.0[(self.0.len() * 99).div_ceil(100) - 1]
+        self.percentile(99)
+    }
+
+    /// By nearest rank.
+    pub fn percentile(&self, percent: usize) -> f64 {
+        self.0[(self.0.len() * percent).div_ceil(100) - 1]
     }
 
     pub fn spread(self) -> Spread {
@@ -228,10 +238,6 @@ impl Report {
         timed.get(timed.len() / 2).map(|&(_, job)| job)
     }
 
-    fn all_gates(&self) -> f64 {
-        self.each_job.iter().map(|job| job.gates as f64).sum()
-    }
-
     /// Fills in the figures that follow from the jobs alone.
     pub(super) fn sum_up_jobs(&mut self) {
         let jobs = &self.each_job;
@@ -253,25 +259,6 @@ impl Report {
         self.sent_late_s_max = jobs.iter().map(|job| job.sent_late_s).fold(0.0, f64::max);
         self.attempts_max = outcomes().map(|job| job.attempts).max().unwrap_or(0);
         self.blame_s_max = outcomes().map(|job| job.blame_s).fold(0.0, f64::max);
-    }
-
-    /// Adds the report of another machine, which played other tenants at the same time.
-    pub fn merge(mut self, mut part: Self) -> Self {
-        // Each has metered the whole service. The one that ended last has seen all of the run.
-        if part.elapsed_s > self.elapsed_s {
-            std::mem::swap(&mut self, &mut part);
-        }
-        let share = self.all_gates() / (self.all_gates() + part.all_gates());
-        self.worker_cpu_us_per_gate *= share;
-        self.repeated_work_share = (self.repeated_work_share + 1.0) * share - 1.0;
-        self.witnesses_made_late += part.witnesses_made_late;
-        self.errors.append(&mut part.errors);
-        self.convicted =
-            BTreeSet::from_iter([self.convicted, part.convicted].concat()).into_iter().collect();
-        self.each_job.append(&mut part.each_job);
-        self.each_job.sort_by(|a, b| a.due_s.total_cmp(&b.due_s));
-        self.sum_up_jobs();
-        self
     }
 
     /// Names those who hold the attackers' seats.

@@ -9,6 +9,8 @@ use serde::Deserialize;
 use shardproof_circuit::Digest;
 use shardproof_client::{CircuitInfo, ClientConfig, RegisterOptions, SubmitOptions};
 use shardproof_protocol::api::Timeline;
+use tokio::sync::OwnedSemaphorePermit;
+use tokio::task::spawn_blocking;
 
 use super::commands::{CommandLineTenant, Commands};
 use super::observer::Observer;
@@ -25,6 +27,19 @@ pub struct Registered {
     pub public_inputs: u32,
 }
 
+/// A batch, and the room that its witnesses take until it is acknowledged.
+pub struct Stocked {
+    pub batch: Batch,
+    pub room: Option<OwnedSemaphorePermit>,
+}
+
+impl Stocked {
+    /// Deleting a gigabyte takes a while, so nobody waits for it.
+    pub fn discard(self) {
+        spawn_blocking(move || drop((self.batch, self.room)));
+    }
+}
+
 /// One way to have batches proved.
 #[async_trait]
 pub trait Submitter: Send + Sync {
@@ -33,7 +48,12 @@ pub trait Submitter: Send + Sync {
     fn batches(&self) -> &Batches;
 
     /// Succeeds only once the proof is verified here, against the batch's own public inputs.
-    async fn prove(&self, batch: &Batch, options: SubmitOptions, due: Instant) -> Result<Outcome>;
+    async fn prove(
+        &self,
+        stocked: Stocked,
+        options: SubmitOptions,
+        due: Instant,
+    ) -> Result<Outcome>;
 
     /// Keeps a batch that gave no proof from holding up the later ones.
     async fn abandon(&self, batch: u64);
@@ -42,6 +62,9 @@ pub trait Submitter: Send + Sync {
 pub struct Sender {
     pub name: String,
     pub submitter: Box<dyn Submitter>,
+    /// Of its circuit.
+    pub kind: String,
+    pub witness_bytes: u64,
     observer: Observer,
 }
 
@@ -65,7 +88,13 @@ impl Sender {
                 Box::new(Tenant::register_with(name, config, witnesses, file, options).await?)
             }
         };
-        Ok(Self { name: name.to_owned(), submitter, observer })
+        Ok(Self {
+            name: name.to_owned(),
+            submitter,
+            kind: workload.kind.clone(),
+            witness_bytes: workload.witness_bytes,
+            observer,
+        })
     }
 
     pub async fn timeline(&self, batch: u64) -> Result<Timeline> {
@@ -84,8 +113,15 @@ impl Submitter for Tenant {
         &self.batches
     }
 
-    async fn prove(&self, batch: &Batch, options: SubmitOptions, due: Instant) -> Result<Outcome> {
-        Tenant::prove(self, batch, options, due).await.map(Outcome::from)
+    async fn prove(
+        &self,
+        stocked: Stocked,
+        options: SubmitOptions,
+        due: Instant,
+    ) -> Result<Outcome> {
+        let sent = self.send(&stocked.batch, options, due).await?;
+        stocked.discard();
+        self.await_proof(sent).await.map(Outcome::from)
     }
 
     async fn abandon(&self, batch: u64) {

@@ -72,6 +72,7 @@ pub(super) fn prepare(
         circuit,
         gates,
         constraints: Some(copies.constraints().into()),
+        witness_bytes: Witness::file_bytes(copies.witness_len()),
         witnesses: Arc::new(Pool { copies, witnesses, seed }),
     })
 }

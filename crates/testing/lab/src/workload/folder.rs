@@ -38,6 +38,7 @@ pub(super) fn prepare(
         circuit,
         gates: opened.gates(),
         constraints: None,
+        witness_bytes: Witness::file_bytes(opened.witness_len()),
         witnesses: Arc::new(Folder { files, dealt: Mutex::default() }),
     })
 }

@@ -116,6 +116,8 @@ pub struct Workload {
     pub gates: u64,
     /// Of its R1CS, if it has one.
     pub constraints: Option<u64>,
+    /// The length of each witness's file.
+    pub witness_bytes: u64,
     /// As many as are wanted.
     pub witnesses: Arc<dyn Witnesses>,
 }
@@ -147,8 +149,16 @@ impl Workload {
     /// Writes a generated circuit to the file `circuit`. It blocks.
     pub fn generate(kind: generate::Kind, gates: u64, seed: u64, circuit: PathBuf) -> Result<Self> {
         let generator = Generator::new(kind, gates, seed)?;
-        let gates = generator.write_circuit(&circuit)?.gates();
+        let written = generator.write_circuit(&circuit)?;
+        let (gates, witness_bytes) = (written.gates(), Witness::file_bytes(written.witness_len()));
         let witnesses = Arc::new(generator);
-        Ok(Self { kind: kind.to_string(), circuit, gates, constraints: None, witnesses })
+        Ok(Self {
+            kind: kind.to_string(),
+            circuit,
+            gates,
+            constraints: None,
+            witness_bytes,
+            witnesses,
+        })
     }
 }

@@ -10,22 +10,17 @@ use shardproof_lab::rogue::read_logs;
 /// own logs.
 #[derive(clap::Args)]
 pub struct Args {
-    /// What `bench --join --json` printed. Give that of every --part, and they are merged.
-    #[arg(long, required = true, num_args = 1..)]
-    report: Vec<PathBuf>,
+    /// What `bench --join --json` printed.
+    #[arg(long)]
+    report: PathBuf,
     /// A folder that holds every rogue's *.rogue.jsonl, at any depth.
     #[arg(long)]
     logs: PathBuf,
 }
 
 pub fn run(args: Args, output: Output) -> Result<Outcome> {
-    let parse = |file| anyhow::Ok(serde_json::from_slice::<Report>(&fs::read(file)?)?);
-    let parts = args
-        .report
-        .iter()
-        .map(|file| parse(file).with_context(|| format!("cannot read {}", file.display())));
-    let parts = parts.collect::<Result<Vec<_>>>()?;
-    let mut report = parts.into_iter().reduce(Report::merge).expect("one is required");
+    let parse = || anyhow::Ok(serde_json::from_slice::<Report>(&fs::read(&args.report)?)?);
+    let mut report = parse().with_context(|| format!("cannot read {}", args.report.display()))?;
     report.settle_blame(&read_logs(&args.logs)?);
     crate::bench::conclude(&report, output)
 }

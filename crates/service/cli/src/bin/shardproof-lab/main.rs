@@ -2,6 +2,7 @@
 
 mod bench;
 mod bench_blame;
+mod bench_sum;
 mod campaign;
 mod demo;
 mod demo_market;
@@ -27,6 +28,7 @@ enum Command {
     DemoMarket(demo_market::Args),
     Bench(bench::Args),
     BenchBlame(bench_blame::Args),
+    BenchSum(bench_sum::Args),
     Rogue(Box<rogue::Args>),
     Hive(Box<hive::Args>),
     Pact(pact::Args),
@@ -48,6 +50,7 @@ fn main() -> ExitCode {
         Command::DemoMarket(args) => demo_market::run(args, output),
         Command::Bench(args) => bench::run(args, output),
         Command::BenchBlame(args) => bench_blame::run(args, output),
+        Command::BenchSum(args) => bench_sum::run(args, output),
         Command::Rogue(args) => rogue::run(*args, output),
         Command::Hive(args) => hive::run(*args),
         Command::Pact(args) => pact::run(args),
