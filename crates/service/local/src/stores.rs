@@ -242,9 +242,13 @@ impl Member {
     /// Kills it and destroys its disk. A restart then replaces it.
     pub fn wipe(&self) -> Result<()> {
         self.kill();
-        match fs::remove_dir_all(self.disk()) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-            removed => Ok(removed?),
+        loop {
+            match fs::remove_dir_all(self.disk()) {
+                // The script's children outlive it by a moment, and may still make a file.
+                Err(error) if error.kind() == io::ErrorKind::DirectoryNotEmpty => {}
+                Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+                removed => return Ok(removed?),
+            }
         }
     }
 
@@ -282,7 +286,7 @@ impl Member {
         let mut process = self.process.lock().expect("no holder panics");
         process.kill();
         // A server that the script had started dies a moment after the script.
-        await_release(self.address().parse::<SocketAddr>()?.port() + 1);
+        await_release(self.address().parse::<SocketAddr>()?.port() + 1, START_WITHIN);
         *process = self.seat.launch(verb, snapshot, preload)?;
         Ok(())
     }
