@@ -2,7 +2,7 @@
 
 No container runtime, Kubernetes or systemd runs. Each file's commands and variables are taken as they
 are, with its folders moved into a temporary one, and its hosts and ports made local.
-crates/service/cli/tests/packaging.rs runs this, with `shardproof` on PATH.
+crates/service/cli/tests/packaging.rs runs this, with `shardproof` on PATH, and free ports in PORT_7400 and PORT_7401.
 """
 
 import json
@@ -10,7 +10,6 @@ import os
 import re
 import shlex
 import shutil
-import socket
 import subprocess
 import sys
 import tempfile
@@ -45,10 +44,7 @@ class Packaging(unittest.TestCase):
     def setUp(self):
         self.dir = Path(tempfile.mkdtemp())
         self.addCleanup(shutil.rmtree, self.dir)
-        with socket.socket() as api, socket.socket() as gateway:
-            api.bind(("127.0.0.1", 0))
-            gateway.bind(("127.0.0.1", 0))
-            self.ports = {"7400": api.getsockname()[1], "7401": gateway.getsockname()[1]}
+        self.ports = {port: os.environ[f"PORT_{port}"] for port in ["7400", "7401"]}
 
     def folder(self, name):
         (self.dir / name).mkdir(parents=True, exist_ok=True)
