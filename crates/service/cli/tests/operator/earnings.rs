@@ -55,6 +55,15 @@ impl Rig {
         paid
     }
 
+    /// One of them whose answer to the first step is in the first proof. Another may only have been late.
+    async fn earner(&self, feed: &[NumberedReceipt]) -> (usize, Address) {
+        let is_used = |(_, worker): &(usize, Address)| {
+            let lines = Payslip::of(&feed[0].receipt.receipt, *worker).lines;
+            lines.iter().any(|line| matches!(line, (_, 0, Credit::Used | Credit::UsedHedge)))
+        };
+        self.paid(feed).await.into_iter().find(is_used).unwrap()
+    }
+
     #[track_caller]
     fn earnings(&self, status: i32, seat: usize, flags: &str) -> Value {
         let signer = self.receipt_key().address();
@@ -140,7 +149,7 @@ async fn a_worker_cannot_add_to_its_notes_nor_a_coordinator_tell_the_market_less
     let rig = Rig::start(1, "", None).await;
     rig.prove().await;
     let feed = rig.receipts(1).await;
-    let (seat, worker) = rig.paid(&feed).await[0];
+    let (seat, worker) = rig.earner(&feed).await;
     rig.earnings(0, seat, "--all");
 
     let mut cheaper = feed[0].receipt.receipt.clone();
@@ -193,7 +202,7 @@ async fn a_claim_stands_against_a_receipt_that_is_worth_less_than_its_payslip() 
     let rig = Rig::start(1, "", None).await;
     rig.prove().await;
     let feed = rig.receipts(1).await;
-    let (seat, _) = rig.paid(&feed).await[0];
+    let (seat, _) = rig.earner(&feed).await;
     rig.earnings(0, seat, "--all");
     let changes: [fn(&mut Receipt); 4] = [
         // Pay is by cost, and so this alone takes nothing.
@@ -403,7 +412,7 @@ async fn a_claim_that_was_paid_is_not_paid_again_by_a_later_receipt_or_claim() {
     let rig = Rig::start(1, "", None).await;
     rig.prove().await;
     let feed = rig.receipts(1).await;
-    let (seat, worker) = rig.paid(&feed).await[0];
+    let (seat, worker) = rig.earner(&feed).await;
     rig.earnings(0, seat, "--all");
     let due = rig.tally()["proved_cost"].take();
 
