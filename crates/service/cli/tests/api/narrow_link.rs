@@ -9,6 +9,7 @@ use shardproof_lab::cluster::Link;
 use shardproof_lab::damage::{Meddler, Meddling};
 use shardproof_protocol::api::JobState;
 
+use crate::lone::OnS3;
 use crate::service::{SMALL, Service, Shape, by, eventually};
 
 /// A witness of 8 MB, with 16 MB of slices and 50 MB of shards.
@@ -57,10 +58,12 @@ async fn an_upload_that_has_stalled_keeps_no_later_one_out() {
     eventually("the later batch is proved", is_proved).await;
 }
 
-#[tokio::test]
+/// On a store that never syncs, since after a slow write all rightly goes through the leader.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_first_batch_waits_for_no_shards_and_direct_ones_spare_the_link_to_the_leader() {
-    let service = Service::start(Shape { coordinators: 3, ..LARGE }).await;
-    let (link, cache) = (link(&service).await, service.folder.path("cache"));
+    let site = OnS3::start(LARGE).await;
+    let service = &site.service;
+    let (link, cache) = (link(service).await, service.folder.path("cache"));
     let config = service.cluster.tenant("alice").unwrap();
     let client = Client::new(ClientConfig { cache: Some(cache.clone()), ..config }).unwrap();
     let submit = async |batch, slicing| {
