@@ -99,10 +99,11 @@ fn lot() -> impl Strategy<Value = Lot> {
 
 #[test]
 fn false_lots() {
-    let bundles =
-        (lot(), signer(), blob(), blob()).prop_map(|(lot, (worker, signature), answer, shard)| {
-            FalseLot { shards: vec![shard; lot.shards.len()], lot, worker, answer, signature }
-        });
+    let parts = (lot(), signer(), blob(), blob(), any::<Option<[u8; 32]>>());
+    let bundles = parts.prop_map(|(lot, (worker, signature), answer, shard, vote)| {
+        let (shards, vote) = (vec![shard; lot.shards.len()], vote.map(Digest));
+        FalseLot { lot, worker, answer, vote, signature, shards }
+    });
     Codec::new(FalseLot::to_bytes, |bytes| FalseLot::from_bytes(bytes).ok()).is_canonical(bundles);
 }
 

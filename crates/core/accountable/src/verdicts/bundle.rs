@@ -22,7 +22,8 @@ impl Bundle {
     /// Reads the layout, and judges nothing.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, DecodeError> {
         let from = &mut Reader::new(bytes);
-        let (keys, _answer) = (keys(read_request(from)?)?, read_field(from)?);
+        let keys = keys(read_request(from)?, bytes.starts_with(&BRIEF_TAG))?;
+        let _answer = read_field(from)?;
         let mut rest = from.rest();
         let (head, mut inputs) = (bytes[..bytes.len() - rest.len()].to_vec(), Vec::new());
         while !rest.is_empty() {
@@ -63,9 +64,11 @@ fn read_request<'a>(from: &mut Reader<'a>) -> Result<&'a [u8], DecodeError> {
     read_field(from)
 }
 
-fn keys(request: &[u8]) -> Result<Vec<Option<Digest>>, DecodeError> {
+fn keys(request: &[u8], is_brief: bool) -> Result<Vec<Option<Digest>>, DecodeError> {
     if Lot::is_tag_of(request) {
-        return Ok(Lot::from_bytes(request)?.shards.into_iter().map(Some).collect());
+        // After a vote come the slices that it is about.
+        let shards = Lot::from_bytes(request)?.shards.into_iter().map(Some);
+        return Ok(is_brief.then_some(None).into_iter().chain(shards).collect());
     }
     let request = Request::from_bytes(request)?;
     Ok(request.reads().map(|input| input.kind.is_key().then_some(input.digest)).collect())

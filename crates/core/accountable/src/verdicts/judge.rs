@@ -10,7 +10,7 @@ use shardproof_circuit::Digest;
 use shardproof_prover::{Answer, Input, Inputs, Place, Scheme};
 
 use crate::{
-    Address, Evidence, FalseLot, JobName, Lot, Request, Signature, Testimony, Workbench, WrongInput,
+    Address, Evidence, JobName, Lot, Request, Signature, Testimony, Workbench, WrongInput,
 };
 
 /// Replays requests for one chunk.
@@ -138,11 +138,9 @@ impl Judge {
 }
 
 impl Verdict {
-    pub(super) fn of_lot(
-        &FalseLot { ref lot, worker, ref answer, signature, .. }: &FalseLot,
-    ) -> Self {
-        let (job, chunk, lie) = (lot.job.clone(), lot.first.into(), Digest::of(answer));
-        let (request, truth) = (Lot::claim(lot.digest(), lie), Digest([0; 32]));
+    pub(super) fn of_lot(lot: &Lot, reply: Testimony, truth: Digest) -> Self {
+        let Testimony { worker, request, answer, signature } = reply;
+        let (job, chunk, lie) = (lot.job.clone(), lot.first.into(), answer.digest());
         Self { worker, job, chunk, step: Lot::STEP, request, lie, signature, truth }
     }
 

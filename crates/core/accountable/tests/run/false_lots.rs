@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use shardproof_accountable::{
-    Acquittal, Bundle, FalseLot, Id, Identity, JobName, Lot, Mistrial, Reply, try_bundle,
+    Acquittal, Bundle, Domain, FalseLot, Id, Identity, JobName, Lot, Mistrial, Reply, try_bundle,
 };
 use shardproof_circuit::{Digest, generate::Kind};
 use shardproof_prover::fixture::Fixture;
@@ -69,5 +69,33 @@ fn a_true_answer_cannot_be_turned_into_evidence() {
             mistrial,
             Acquittal::Mistrial(Mistrial::Unsigned | Mistrial::WrongInput(_))
         ));
+    }
+}
+
+#[test]
+fn a_vote_about_a_lot_convicts_its_judge_unless_it_is_true() {
+    let ([ours, other], judge) = (witnesses(), Identity::from_seed([2; 32]));
+    for (slices, is_true) in [(&ours.slices, true), (&other.slices, false)] {
+        let answered = accuse(std::slice::from_ref(&ours), slices);
+        let (upheld, denied) = (Digest::of(&answered.answer), Digest([0; 32]));
+        let claim = Lot::claim(answered.lot.digest(), upheld);
+        let truth = if is_true { upheld } else { denied };
+        for vote in [upheld, denied, Digest::of(b"what the judges have agreed on")] {
+            let signature = judge.sign(Domain::Reply, [claim.0, vote.0].as_flattened());
+            let (worker, answered) = (judge.address(), answered.clone());
+            let voted = FalseLot { worker, vote: Some(vote), signature, ..answered };
+            let bytes = voted.to_bytes();
+            let verdict = try_bundle(&bytes).unwrap();
+            assert_eq!(
+                verdict.map(|it| (it.worker(), it.request(), it.lie(), it.truth())),
+                (vote != truth).then_some((worker, claim, vote, truth)).ok_or(Acquittal::Truthful)
+            );
+            let mut bundle = Bundle::from_bytes(&bytes).unwrap();
+            assert!(bundle.keys().iter().all(|(name, key)| *name == Digest::of(key)));
+            // Other slices cannot turn a true vote into a false one.
+            let swapped = Lot::answer(if is_true { &other.slices } else { &ours.slices });
+            let forged = FalseLot { answer: swapped, ..voted };
+            assert_eq!(forged.verify(), Err(Mistrial::Unsigned.into()));
+        }
     }
 }
