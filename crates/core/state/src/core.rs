@@ -31,7 +31,7 @@ use crate::{
     lots::{self, Lots},
     panics::{Handling, Panic},
     proving::{self, Next, Proving, Rules, Task},
-    records::{Calculated, Due, Records, Shelf, Shelved, key, put},
+    records::{Due, Records, Shelf, Shelved, key, put},
     setback::Setback,
     time::{MILLISECOND, Time},
 };
@@ -225,18 +225,16 @@ impl Core {
     }
 
     /// Gives each lot to a worker, for at most `patience`. Each ends in an [`Action::LotEnded`].
-    pub fn offer_lots(&mut self, lots: &[Arc<Commission>], patience: Time) {
+    /// Returns whether any worker takes lots like these now.
+    pub fn offer_lots(&mut self, lots: &[Arc<Commission>], patience: Time) -> bool {
         self.lots.offer(lots, patience);
         self.review_lots();
+        lots.first().is_some_and(|it| self.lots.has_any_like(&it.lot))
     }
 
-    /// The lots that an upload's first run will pay for, or `None` if it will have no run.
-    pub fn settle_lots(&mut self, tenant: String, upload: Id, answered: Option<Calculated>) {
-        match answered {
-            Some(answered) if answered.lots.is_empty() => {}
-            Some(answered) => self.ledger(|it| it.credit_lots(tenant, upload, answered)),
-            None => self.lots.settled(tenant, None),
-        }
+    /// A batch of this tenant has come to nothing while its lots were offered.
+    pub fn lots_were_in_vain(&mut self, tenant: String) {
+        self.lots.settled(tenant, None);
     }
 
     fn review_lots(&mut self) {
@@ -421,6 +419,7 @@ impl Core {
             Recovered(spec, manifest) => self.proving.take_over(spec, manifest),
             AwaitsKey(run) => self.proving.recall_progress(run),
             LotsSettled(tenant, paid) => self.lots.settled(tenant, paid),
+            LotsApart(spec) => self.proving.pay_lots(spec),
             Opened(spec, public) => self.proving.start_early(spec, public),
             SliceStored { upload, number, slice } => self.proving.add_slice(upload, number, slice),
             Abandoned(upload) => self.proving.release(upload),

@@ -76,6 +76,16 @@ impl Accepted {
         Self(chunk, barrier, Self::name(request))
     }
 
+    /// The lot that begins with this witness. It has one line at most, so its request is given as zero.
+    pub fn lot(first: u16, barrier: u32) -> Self {
+        Self(first.into(), barrier, 0)
+    }
+
+    /// Whether [`Self::lot`] may have made it.
+    pub fn is_lot(self) -> bool {
+        self.2 == 0
+    }
+
     /// How a note names this request.
     pub fn name(Digest([a, b, c, d, ..]): Digest) -> u32 {
         u32::from_be_bytes([a, b, c, d])

@@ -4,8 +4,8 @@ use shardproof_circuit::Digest;
 use shardproof_protocol::Id;
 use shardproof_protocol::api::{ApiError, ErrorCode};
 
-use super::{Event, Ledger};
-use crate::records::{Calculated, CalculatorRecord, UploadRecord, put};
+use super::Ledger;
+use crate::records::{CalculatorRecord, put};
 
 impl Ledger {
     /// That of a circuit which the tenant has registered.
@@ -24,23 +24,6 @@ impl Ledger {
     pub fn may_calculate(&self, tenant: &str, batch: u64) -> Result<(), ApiError> {
         self.check_window(tenant, batch)?;
         self.job(tenant, batch).map(drop).or_else(|_| self.check_queue(tenant, batch))
-    }
-
-    /// Whether the upload, if it were submitted now, is sure of a run. Only a run pays for lots.
-    pub fn would_pay_lots(&self, upload: Id) -> bool {
-        let Some(open) = self.uploads.get(&upload) else { return false };
-        let UploadRecord { ref tenant, batch, statement, .. } = open.record;
-        let job = self.tenants.get(tenant).and_then(|it| it.jobs.get(&batch));
-        let may_repeat = job.is_some_and(|job| job.states(statement) && job.has_witness());
-        !may_repeat && self.runs_at_once(tenant, batch, statement)
-    }
-
-    /// The first run of this upload's job will pay for these lots.
-    pub fn credit_lots(&mut self, tenant: String, upload: Id, lots: Calculated) {
-        match self.uploads.get_mut(&upload) {
-            Some(open) => open.calculated = Some(lots.into()),
-            None => self.events.push_back(Event::LotsSettled(tenant, None)),
-        }
     }
 
     /// Names the folder for a calculator that is about to be stored. A tenant has one at a time.

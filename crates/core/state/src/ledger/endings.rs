@@ -1,5 +1,7 @@
 //! How a job goes from stage to stage.
 
+use std::sync::Arc;
+
 use shardproof_protocol::api::{ApiError, Seen};
 use shardproof_protocol::{Id, JobName};
 use shardproof_writes::Write;
@@ -7,7 +9,7 @@ use shardproof_writes::Write;
 use super::{Event, Ledger, Prior, tenant::conflict};
 use crate::{
     proofs::Proved,
-    records::{Cause, Effort, FailureRecord, JobRecord, Stage, Stored, key, put},
+    records::{Calculated, Cause, Effort, FailureRecord, JobRecord, Stage, Stored, key, put},
     spec::RunSpec,
     time::MILLISECOND,
 };
@@ -172,10 +174,22 @@ impl Ledger {
     pub(super) fn start(
         &mut self,
         name: JobName,
-        mut job: JobRecord,
+        job: JobRecord,
         writes: Vec<Write>,
     ) -> Result<(), ApiError> {
-        let starts = self.run_of(name.clone(), &job)?;
+        self.start_with_lots(name, job, writes, None)
+    }
+
+    /// Only a job that runs at once may have `lots`.
+    pub(super) fn start_with_lots(
+        &mut self,
+        name: JobName,
+        mut job: JobRecord,
+        writes: Vec<Write>,
+        lots: Option<Arc<Calculated>>,
+    ) -> Result<(), ApiError> {
+        let mut starts = self.run_of(name.clone(), &job)?;
+        starts.0.calculated = lots;
         let JobName { tenant, batch, run } = name;
         (job.stage, job.runs) = (Stage::Live { run }, job.runs + 1);
         let statement = job.statement.expect("a job with a witness has a statement");
@@ -203,7 +217,7 @@ impl Ledger {
         if job.is_final()
             && let Some(witness) = &mut job.witness
         {
-            (witness.manifest, job.calculated) = (None, None);
+            witness.manifest = None;
         }
         self.record(tenant, batch, job, writes, None);
     }
@@ -213,13 +227,10 @@ impl Ledger {
         &mut self,
         tenant: &str,
         batch: u64,
-        mut job: JobRecord,
+        job: JobRecord,
         mut writes: Vec<Write>,
-        mut starts: Option<(RunSpec, Stored)>,
+        starts: Option<(RunSpec, Stored)>,
     ) {
-        if let Some((spec, _)) = &mut starts {
-            spec.calculated = job.calculated.take().map(Into::into);
-        }
         writes.push(put(key::job(tenant, batch), &job));
         let (is_taken, statement) = (!matches!(job.stage, Stage::Failed(_)), job.statement);
         let (is_skipped, next_run) = (matches!(job.stage, Stage::Skipped), job.run());

@@ -8,6 +8,7 @@ mod endings;
 mod housekeeping;
 mod kept;
 mod litter;
+mod lots;
 mod pauses;
 mod quota;
 mod retiring;
@@ -90,8 +91,10 @@ pub enum Event {
     Recovered(RunSpec, Stored),
     /// So it did this one, which must wait until its cut key has been read.
     AwaitsKey(Id),
-    /// A run of this tenant will pay for so many lots. `None` if lots have got no run.
+    /// So many lots have gone into a run of this tenant. `None` if a batch's lots were in vain.
     LotsSettled(String, Option<usize>),
+    /// This run only pays for such lots.
+    LotsApart(RunSpec),
     /// An upload of a witness with these public inputs has begun. Work on it may start early.
     Opened(RunSpec, Vec<Fr>),
     /// A slice of an open upload can be read.

@@ -16,9 +16,10 @@ use crate::{
     keys::SliceRef,
     proofs::Proved,
     records::{
-        Calculated, Cause, FailureRecord, JobRecord, Stage, Statement, Stored, UploadRecord,
-        WitnessRecord, key, put,
+        Cause, FailureRecord, JobRecord, Stage, Statement, Stored, UploadRecord, WitnessRecord,
+        key, put,
     },
+    spec::RunSpec,
     time::{SECOND, Time},
 };
 
@@ -30,13 +31,17 @@ pub struct OpenUpload {
     pub is_promised: bool,
     /// Those that early work may have used.
     slices: Arc<BTreeMap<u32, SliceRef>>,
-    pub(super) calculated: Option<Arc<Calculated>>,
+    /// As in a [`JobRecord`].
+    pub(super) inputs: Option<Digest>,
+    /// With the lots that workers have answered for it.
+    pub(super) tab: Option<RunSpec>,
 }
 
 impl OpenUpload {
     /// As a new leader finds it.
     pub fn new(now: Time, record: UploadRecord) -> Self {
-        Self { record, touched: now, is_promised: true, slices: Arc::default(), calculated: None }
+        let (slices, inputs, tab) = Default::default();
+        Self { record, touched: now, is_promised: true, slices, inputs, tab }
     }
 }
 
@@ -224,10 +229,12 @@ impl Ledger {
             }
         })?;
         let failed = self.tenant(tenant).jobs.get(&batch).cloned();
+        let inputs = self.uploads.get(&id).and_then(|open| open.inputs);
         // If the store lost a slice, sending the same witness again is the remedy.
         let is_repeated = |job: &JobRecord| {
+            let is_same = job.witness.as_ref().is_some_and(|witness| witness.digest == digest);
             job.states(statement)
-                && job.witness.as_ref().is_some_and(|witness| witness.digest == digest)
+                && (is_same || inputs.is_some() && job.inputs == inputs)
                 && !matches!(&job.stage, Stage::Failed(f) if f.cause == Cause::WitnessLost)
         };
         if is_known || failed.as_ref().is_some_and(is_repeated) {
@@ -239,19 +246,19 @@ impl Ledger {
 
         let writes = vec![Write::Delete(key::upload(id))];
         let mut job = JobRecord::blank(Some(statement), self.now, allowance);
-        job.runs = failed.map_or(0, |job| job.runs);
+        (job.runs, job.inputs) = (failed.map_or(0, |job| job.runs), inputs);
         let manifest = witness.as_ref().ok().map(|(_, manifest)| manifest.clone());
         job.witness = Some(WitnessRecord { digest, upload: id, manifest });
         let slices = witness.iter().flat_map(|(slices, _)| (0..).zip(slices));
         slices.clone().for_each(|(number, slice)| self.slice_stored(id, number, *slice));
-        let OpenUpload { slices: early, calculated, .. } =
-            self.uploads.remove(&id).expect("it is open");
+        let OpenUpload { slices: early, tab, .. } = self.uploads.remove(&id).expect("it is open");
         let runs = witness.is_ok() && self.runs_at_once(tenant, batch, statement);
-        if let Some(Calculated { lots, .. }) = calculated.as_deref() {
-            let paid = runs.then(|| lots.values().map(Vec::len).sum());
-            self.events.push_back(Event::LotsSettled(tenant.into(), paid));
+        let lots = tab.as_ref().filter(|_| runs).and_then(|tab| tab.calculated.clone());
+        if let Some(paid) = lots.as_ref().map(|it| it.each().count()) {
+            self.events.push_back(Event::LotsSettled(tenant.into(), Some(paid)));
+        } else if let Some(tab) = tab {
+            self.pay_lots_apart(tab);
         }
-        job.calculated = calculated.filter(|_| witness.is_ok()).map(Arc::unwrap_or_clone);
         // The first run carries the early work on, if that was done on these very slices.
         let keeps_early = runs && slices.map(|(_, slice)| slice).eq(early.values());
         if !keeps_early {
@@ -260,7 +267,8 @@ impl Ledger {
         match witness {
             Ok(_) => {
                 let run = if keeps_early { id } else { self.fresh_id() };
-                self.start(JobName { tenant: tenant.into(), batch, run }, job, writes)?;
+                let name = JobName { tenant: tenant.into(), batch, run };
+                self.start_with_lots(name, job, writes, lots)?;
             }
             Err(failure) => {
                 job.runs += 1;
@@ -336,8 +344,8 @@ impl Ledger {
 
     /// Ends an upload with no job. One that has ended already is left as it is.
     pub fn abandon(&mut self, upload: Id) {
-        if let Some(OpenUpload { record, calculated, .. }) = self.uploads.remove(&upload) {
-            self.events.extend(calculated.map(|_| Event::LotsSettled(record.tenant, None)));
+        if let Some(OpenUpload { tab, .. }) = self.uploads.remove(&upload) {
+            tab.into_iter().for_each(|tab| self.pay_lots_apart(tab));
             self.drop_early(upload);
             self.commit(vec![Write::Delete(key::upload(upload))]);
         }

@@ -124,7 +124,13 @@ impl Lots {
         }
     }
 
-    /// So many of a batch's lots will be paid for. `None` if it gets no run, and so pays for none.
+    /// Whether lots of its tenant and calculator are with workers, or wait for one.
+    pub(crate) fn has_any_like(&self, lot: &Lot) -> bool {
+        let line = (lot.job.tenant.clone(), lot.calculator);
+        self.waiting.contains_key(&line) || self.count(&line, false) > 0
+    }
+
+    /// So many of a batch's lots have gone into its run. `None` if it gets no run.
     pub(crate) fn settled(&mut self, tenant: String, paid: Option<usize>) {
         let record = self.records.entry(tenant).or_default().entry(Party::Fleet).or_default();
         match paid {

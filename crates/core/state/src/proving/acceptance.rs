@@ -8,31 +8,42 @@
 use std::sync::Arc;
 
 use shardproof_accountable::{Body, Entry, Head, Record};
-use shardproof_protocol::{Id, JobName};
-use shardproof_prover::Outline;
+use shardproof_protocol::{Accepted, Address, Id, JobName};
+use shardproof_prover::{Outline, Plan};
 
 use super::Proving;
-use crate::records::RunRecord;
+use crate::records::{Calculated, RunRecord};
 use crate::time::{SECOND, Time};
 
 /// They are taken every second, unless the coordinator has no gateway.
 const KEPT_FOR: Time = 60 * SECOND;
 
-/// One barrier's answers, in a record whose body this leader has stored.
+/// One barrier's answers, in a record whose body this leader has stored, or a run's lots.
 pub struct Acceptance {
     /// The run.
     pub job: JobName,
-    /// Its place in the plan.
+    /// Its place in the plan. Lots come after the last.
     pub barrier: usize,
-    /// By chunk.
-    pub entry: Arc<Entry>,
-    /// What the costs of the run's barriers follow from.
-    pub outline: Outline,
     /// The length of the feed of receipts when the run began.
     pub first_receipt: u64,
+    answers: Answers,
+    outline: Outline,
+    lot_cost: Option<u64>,
+}
+
+enum Answers {
+    /// By chunk.
+    Replies(Arc<Entry>),
+    Lots(Calculated),
 }
 
 impl Acceptance {
+    fn new(job: &JobName, run: &RunRecord, barrier: usize, answers: Answers) -> Self {
+        let (outline, first_receipt) = (run.outline.clone(), run.first_receipt);
+        let lot_cost = run.calculated.as_ref().map(|it| it.cost);
+        Self { job: job.clone(), barrier, first_receipt, answers, outline, lot_cost }
+    }
+
     pub(super) fn of(
         job: &JobName,
         run: &RunRecord,
@@ -41,8 +52,32 @@ impl Acceptance {
         let (&Head::Passed { barrier, .. }, Some(Body::Replies(entry))) = (head, body) else {
             return None;
         };
-        let (outline, first_receipt) = (run.outline.clone(), run.first_receipt);
-        Some(Self { job: job.clone(), barrier, entry: entry.clone(), outline, first_receipt })
+        Some(Self::new(job, run, barrier, Answers::Replies(entry.clone())))
+    }
+
+    /// Whether it rests on the run's own record, and not on an entry.
+    pub fn is_of_lots(&self) -> bool {
+        matches!(self.answers, Answers::Lots(_))
+    }
+
+    /// Each with its worker.
+    pub fn answers(&self) -> Vec<(Address, Accepted)> {
+        let barrier = self.barrier as u32;
+        match &self.answers {
+            Answers::Replies(entry) => {
+                let all =
+                    (0..).zip(entry.iter()).filter_map(|(n, it)| Some((n, it.reply.as_ref()?)));
+                all.map(|(n, it)| (it.worker(), Accepted::new(n, barrier, it.request()))).collect()
+            }
+            Answers::Lots(lots) => {
+                lots.each().map(|(worker, first)| (worker, Accepted::lot(first, barrier))).collect()
+            }
+        }
+    }
+
+    /// As the run's receipt will state them.
+    pub fn costs(&self) -> Vec<u64> {
+        Plan::from(self.outline.clone()).usual_costs().into_iter().chain(self.lot_cost).collect()
     }
 }
 
@@ -60,6 +95,16 @@ impl Proving {
     /// Whether this run may still get a receipt.
     pub fn owes_receipt(&self, run: Id) -> bool {
         self.journals.contains_key(&run)
+    }
+
+    /// They are in the run's own record. Each leader repeats them, since the last may have told nobody.
+    pub(super) fn accept_lots(&mut self, job: &JobName) {
+        if let Some(run) = self.journals.get(&job.run).map(|it| &it.record)
+            && let Some(lots) = run.calculated.clone()
+        {
+            let barrier = run.plan().barriers().len();
+            self.accept(Some(Acceptance::new(job, run, barrier, Answers::Lots(lots))));
+        }
     }
 
     /// To be called once the record's body is stored, and no sooner than the record is committed.

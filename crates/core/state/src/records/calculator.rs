@@ -40,10 +40,17 @@ impl From<CalculatorRecord> for CalculatorInfo {
 }
 
 /// The lots of one batch that workers have truly answered.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Calculated {
     /// Of each, in microseconds of one core.
     pub cost: u64,
     /// By worker, the first witness of each.
     pub lots: BTreeMap<Address, Vec<u16>>,
+}
+
+impl Calculated {
+    /// The worker and the first witness of each lot.
+    pub fn each(&self) -> impl Iterator<Item = (Address, u16)> {
+        self.lots.iter().flat_map(|(&worker, own)| own.iter().map(move |&first| (worker, first)))
+    }
 }

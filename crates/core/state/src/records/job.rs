@@ -10,7 +10,7 @@ use shardproof_protocol::{
 use shardproof_prover::Scheme;
 use shardproof_verifier::Fr;
 
-use super::{Calculated, Stored, receipt::none_at_the_end};
+use super::{Stored, receipt::none_at_the_end};
 use crate::{keys::SliceRef, time::Time};
 
 /// How a circuit is cut, for good. It is enough to make lost keys again, and to know them.
@@ -208,9 +208,10 @@ pub struct JobRecord {
     pub deadline: Time,
     /// When its latest run ended.
     pub finished_at: Option<Time>,
-    /// Until a run begins, which takes them over and pays for them.
+    /// The digest of the calculator and the inputs of a stated batch. It tells a repeated call,
+    /// since workers may have given any true witness, in any encoding.
     #[serde(deserialize_with = "none_at_the_end", skip_serializing_if = "Option::is_none")]
-    pub calculated: Option<Calculated>,
+    pub inputs: Option<Digest>,
 }
 
 impl JobRecord {
@@ -227,7 +228,7 @@ impl JobRecord {
             allowance,
             deadline: now + allowance,
             finished_at: None,
-            calculated: None,
+            inputs: None,
         }
     }
 

@@ -8,7 +8,8 @@ use shardproof_protocol::{Address, Id, JobName, Verdict, api::VerdictSummary};
 use shardproof_prover::{Outline, Plan};
 
 use super::{
-    Calculated, Stored, decode, encode, receipt::none_at_the_end, stored::INLINE_ENTRY_BYTES,
+    Calculated, Manifest, Stored, decode, encode, receipt::none_at_the_end,
+    stored::INLINE_ENTRY_BYTES,
 };
 use crate::{
     keys::SliceRef,
@@ -77,6 +78,15 @@ impl RunRecord {
     /// The barriers of each attempt.
     pub fn plan(&self) -> Plan {
         self.outline.clone().into()
+    }
+
+    /// That of a run which is over at once, and only pays for the lots in `spec`.
+    pub fn of_lots(spec: &RunSpec, plan: &Plan, first_receipt: u64) -> Self {
+        let empty = Manifest { public: vec![], log_chunk: spec.key.log_chunk, slices: vec![] };
+        let record = Self::new(spec, Stored::Inline(encode(&empty).into()), plan, first_receipt);
+        // It reads no key, and with no cut it is never taken for another run of its statement.
+        let inputs = RunInputs { cut: Digest::default(), ..record.inputs };
+        Self { inputs, proved: Some(false), ..record }
     }
 
     /// Whether it has ended in a proof.

@@ -3,7 +3,7 @@
 //! Each answer is examined before it is stored, so the upload gets only true slices, and its job is
 //! like any other. What no worker has answered is calculated here, and only that can fail the job.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::{future::ready, ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
@@ -11,10 +11,10 @@ use futures::stream::{self, FuturesUnordered};
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use shardproof_calculator::{Error, Input};
 use shardproof_circuit::Digest;
-use shardproof_coordinator::keys;
-use shardproof_coordinator::records::{Calculated, CalculatorRecord};
+use shardproof_coordinator::records::CalculatorRecord;
+use shardproof_coordinator::{Tab, keys};
 use shardproof_protocol::api::{ApiError, Flaw, SliceName, SlicedWitness};
-use shardproof_protocol::{Address, Commission, JobName, Lot, Reply, Source};
+use shardproof_protocol::{Commission, JobName, Lot, Reply, Source};
 use shardproof_prover::Examiner;
 use shardproof_slicing::{Slice, Stop, blocking};
 use shardproof_verifier::Fr;
@@ -29,6 +29,8 @@ use super::{bad_request, discard, store_error};
 const GATHERING: Duration = Duration::from_millis(100);
 
 type Answered = (Arc<Commission>, Reply);
+/// The time that each of some witnesses took, or what is wrong with one.
+type Outcome = Result<Duration, SlicedWitness>;
 
 /// A batch whose upload is open.
 #[derive(Clone, Copy)]
@@ -48,29 +50,25 @@ impl Stated<'_> {
     pub async fn witness(&self) -> Result<SlicedWitness, ApiError> {
         let (mut left, pilots) =
             (Vec::from_iter(0..self.upload.witnesses), &self.calculators.pilots);
+        let tab = self.upload.leader.open_tab(self.upload.id, self.digest).await?;
         if self.may_fit()
             && pilots.get(&self.name()).is_none()
-            && let Some(bad) = self.calculate_here(&[left.remove(0)]).await?
+            && let Err(bad) = self.calculate_here(&[left.remove(0)]).await?
         {
             return Ok(bad);
         }
-        let mut owed = None;
-        if let Some(pilot) = pilots.get(&self.name())
+        let outcome = if let Some(tab) = &tab
+            && let Some(pilot) = pilots.get(&self.name()).filter(|_| left.len() > 1)
             && let Some(size) = pilot.lot_size(self.inputs.len(), self.longest_input())
-            && let Some(tab) =
-                self.upload.leader.open_tab(&self.upload.tenant, self.upload.id).await?
         {
-            owed = Some((tab, self.share_out(&pilot, size, &mut left).await?));
+            self.share_out(tab, &pilot, size, left).await?
+        } else {
+            self.calculate_here(&left).await?
+        };
+        if let (Some(tab), Ok(_)) = (tab, &outcome) {
+            tab.close().await;
         }
-        if !left.is_empty()
-            && let Some(bad) = self.calculate_here(&left).await?
-        {
-            return Ok(bad);
-        }
-        if let Some((tab, answered)) = owed {
-            tab.close(answered).await;
-        }
-        Ok(SlicedWitness::Slices(self.upload.stored()))
+        Ok(outcome.err().unwrap_or_else(|| SlicedWitness::Slices(self.upload.stored())))
     }
 
     fn may_fit(&self) -> bool {
@@ -92,30 +90,46 @@ impl Stated<'_> {
         json.unwrap_or(1) + size_of_val(self.stated(0, 1))
     }
 
-    /// Has workers calculate the consecutive witnesses that are `left`, and leaves those that they do not.
+    /// Has workers calculate these consecutive witnesses, but for one that is drawn at random. That
+    /// one's time here sets their pay, so neither the tenant nor a worker can bias it.
     async fn share_out(
         &self,
+        tab: &Arc<Tab>,
         pilot: &Pilot,
         size: u8,
-        left: &mut Vec<u16>,
-    ) -> Result<Calculated, ApiError> {
-        let lots = left.chunks(size.into()).map(|part| Arc::new(self.commission(part)));
-        let (lots, patience) = (Vec::from_iter(lots), pilot.patience(size));
-        let ends = self.upload.leader.offer_lots(lots.clone(), patience).await?;
+        mut left: Vec<u16>,
+    ) -> Result<Outcome, ApiError> {
+        // The upload's id was drawn after the inputs had come.
+        let at = (u128::from_be_bytes(self.upload.id.0) % left.len() as u128) as usize;
+        let parts = left[..at].chunks(size.into()).chain(left[at + 1..].chunks(size.into()));
+        let lots = Vec::from_iter(parts.map(|part| Arc::new(self.commission(part))));
+        // Up to two lots are short, and all have one price.
+        let fullness = (left.len() - 1) as f64 / (lots.len() * usize::from(size)) as f64;
+        tab.price(pilot.cost(size).mul_f64(fullness));
+        let ends = self.upload.leader.offer_lots(lots.clone(), pilot.patience(size)).await?;
+        if ends.is_empty() {
+            return self.calculate_here(&left).await;
+        }
+        let drawn = [left.remove(at)];
+        let sample = self.calculate_here(&drawn).inspect_ok(|outcome| {
+            outcome.iter().for_each(|&time| tab.price(pilot.pay(size, time).mul_f64(fullness)))
+        });
         let replies =
             lots.into_iter().zip(ends).map(|(lot, end)| end.map_ok(|it| Some((lot, it?))));
         let replies = FuturesUnordered::from_iter(replies).filter_map(|it| ready(it.transpose()));
         let together = Examiner::TOGETHER.div_ceil(size.into());
         let groups = tokio_stream::StreamExt::chunks_timeout(replies.boxed(), together, GATHERING);
-        let taken = groups.map(|group| self.take(pilot.examiner.clone(), group));
-        let taken: Vec<_> = taken.buffer_unordered(usize::MAX).boxed().try_concat().await?;
-        let (mut lots, mut done) = (BTreeMap::<_, Vec<_>>::new(), BTreeSet::new());
-        for (worker, witnesses) in taken {
-            lots.entry(worker).or_default().push(witnesses.start);
-            done.extend(witnesses);
-        }
-        left.retain(|witness| !done.contains(witness));
-        Ok(Calculated { cost: pilot.cost(size).as_micros() as u64, lots })
+        let taken = groups.map(|group| self.take(tab.clone(), pilot.examiner.clone(), group));
+        let taken = taken.buffer_unordered(usize::MAX).boxed().try_concat();
+        let rest = async {
+            let done = BTreeSet::from_iter(taken.await?.into_iter().flatten());
+            left.retain(|witness| !done.contains(witness));
+            self.calculate_here(&left).await
+        };
+        Ok(match tokio::try_join!(sample, rest)? {
+            (_, Err(bad @ SlicedWitness::Bad { witness, .. })) if witness < drawn[0] => Err(bad),
+            (sample, rest) => sample.and(rest),
+        })
     }
 
     fn commission(&self, part: &[u16]) -> Commission {
@@ -142,19 +156,20 @@ impl Stated<'_> {
         Commission { lot, inputs, sources }
     }
 
-    /// Stores the slices of the true replies, and returns their workers and witnesses.
+    /// Stores the slices of the true replies, and returns their witnesses.
     async fn take(
         &self,
+        tab: Arc<Tab>,
         examiner: Arc<Examiner>,
         group: Vec<Result<Answered, ApiError>>,
-    ) -> Result<Vec<(Address, Range<u16>)>, ApiError> {
+    ) -> Result<Vec<Range<u16>>, ApiError> {
         let (group, chunks) = (group.into_iter().collect::<Result<_, _>>()?, examiner.chunks());
-        // In a task of its own, so that the caller's leaving frees no liar.
-        let sifting = sift(self.upload.clone(), self.calculators.clone(), examiner, group);
+        // In a task of its own, so that the caller's leaving frees no liar and loses no pay.
+        let sifting = sift(self.upload.clone(), self.calculators.clone(), tab, examiner, group);
         let (mut taken, mut slices) = (Vec::new(), Vec::new());
-        for ((commission, reply), own) in tokio::spawn(sifting).await.map_err(store_error)?? {
+        for (commission, own) in tokio::spawn(sifting).await.map_err(store_error)?? {
             let Lot { first, witnesses, .. } = commission.lot;
-            taken.push((reply.worker(), first..first + u16::from(witnesses)));
+            taken.push(first..first + u16::from(witnesses));
             slices.extend(own.into_iter().enumerate().map(|(at, bytes)| {
                 let (witness, chunk) = (first + (at / chunks) as u16, (at % chunks) as u32);
                 Ok(Slice { name: SliceName::of(chunk, witness, &bytes), bytes })
@@ -166,12 +181,15 @@ impl Stated<'_> {
         }
     }
 
-    /// Stores the slices of these witnesses, whose numbers rise, or returns what is wrong with one.
-    async fn calculate_here(&self, numbers: &[u16]) -> Result<Option<SlicedWitness>, ApiError> {
+    /// Stores the slices of these witnesses, whose numbers rise.
+    async fn calculate_here(&self, numbers: &[u16]) -> Result<Outcome, ApiError> {
+        if numbers.is_empty() {
+            return Ok(Ok(Duration::ZERO));
+        }
         let (Self { upload, calculators, record, digest, .. }, count) = (*self, numbers.len());
         let bad = |at: usize, reason| {
             let flaw = Flaw::Uncalculated { reason };
-            Ok(Some(SlicedWitness::Bad { digest, witness: numbers[at], flaw }))
+            Ok(Err(SlicedWitness::Bad { digest, witness: numbers[at], flaw }))
         };
         let file = upload.leader.calculator_file(record);
         let calculator = calculators.compiled(&upload.tenant, record.digest, file).await?;
@@ -191,15 +209,16 @@ impl Stated<'_> {
                 );
             }
         }
-        let (flawed, time) = (slice(upload, numbers, &made.witnesses, digest).await, made.time);
+        let (flawed, time) =
+            (slice(upload, numbers, &made.witnesses, digest).await, made.time / count as u32);
         discard(self.node, made);
         if matches!(flawed, Ok(None)) && self.may_fit() {
-            self.measured(numbers[0], time / count as u32).await?;
+            self.measured(numbers[0], time).await?;
         }
-        flawed
+        Ok(flawed?.map_or(Ok(time), Err))
     }
 
-    /// Every calculation here is a new pilot, so a calculator that has become slower is paid as such.
+    /// Every calculation here is a new pilot, so a calculator that has become slower gets more time.
     async fn measured(&self, witness: u16, time: Duration) -> Result<(), ApiError> {
         let (Upload { key, leader, .. }, pilots) = (self.upload, &self.calculators.pilots);
         let examiner = match pilots.get(&self.name()) {
@@ -220,13 +239,14 @@ impl Stated<'_> {
     }
 }
 
-/// Convicts for each false reply, and returns the others with their slices.
+/// Convicts for each false reply. The others go on the `tab`, and are returned with their slices.
 async fn sift(
     upload: Upload,
     calculators: Arc<Calculators>,
+    tab: Arc<Tab>,
     examiner: Arc<Examiner>,
     group: Vec<Answered>,
-) -> Result<Vec<(Answered, Vec<Bytes>)>, ApiError> {
+) -> Result<Vec<(Arc<Commission>, Vec<Bytes>)>, ApiError> {
     let examine = move || {
         let all = Vec::from_iter(group.iter().map(|(it, reply)| (&it.lot, reply.answer())));
         let slices: Vec<_> = match Lot::examine_all(&examiner, &all) {
@@ -238,7 +258,10 @@ async fn sift(
     let mut sound = Vec::new();
     for ((commission, reply), slices) in calculators.briefly(&upload.tenant, examine).await? {
         match slices {
-            Some(slices) => sound.push(((commission, reply), slices)),
+            Some(slices) => {
+                tab.add(reply.worker(), commission.lot.first);
+                sound.push((commission, slices));
+            }
             None => upload.leader.convict(commission.lot.clone(), reply).await?,
         }
     }

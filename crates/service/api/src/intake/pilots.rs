@@ -1,5 +1,5 @@
 //! What the leader has measured of a circuit's witnesses by calculating some itself. The size of a
-//! lot, its pay and the time that a worker gets all follow from that.
+//! lot and the time that a worker gets follow from that.
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex};
@@ -33,6 +33,8 @@ pub struct Pilot {
     pub examiner: Arc<Examiner>,
     /// The CPU time of one witness, from its input to its slices.
     time: Duration,
+    /// The part of that which no input changes.
+    slicing: Duration,
     /// Those of one witness in an answer.
     answer_bytes: usize,
 }
@@ -52,9 +54,9 @@ pub fn may_fit(key: &CutKey, calculator_bytes: u64) -> bool {
 impl Pilot {
     /// From one witness's time in the calculator, and the length of all its slices.
     pub fn new(examiner: Arc<Examiner>, key: &CutKey, time: Duration, slice_bytes: u64) -> Self {
-        let time = time + Duration::from_nanos(NANOSECONDS_A_ROW * key.gates);
+        let slicing = Duration::from_nanos(NANOSECONDS_A_ROW * key.gates);
         let answer_bytes = slice_bytes as usize + size_of::<u64>() * key.chunks.len();
-        Self { examiner, time, answer_bytes }
+        Self { examiner, time: time + slicing, slicing, answer_bytes }
     }
 
     /// The witnesses in a lot of so many `inputs`, if they fit workers at all.
@@ -67,12 +69,18 @@ impl Pilot {
         (size > 0 && self.time <= MAX_WITNESS_TIME).then_some(size)
     }
 
-    /// What a lot of this size earns.
+    /// What a lot of this size is expected to take.
     pub fn cost(&self, size: u8) -> Duration {
         self.time * size.into()
     }
 
-    /// How long a worker may take over it. So a calculator gets little more time than is paid for.
+    /// What it earns, if a witness that was drawn from its batch has taken `time`. No witness of an
+    /// answered lot has taken longer than the lot was given.
+    pub fn pay(&self, size: u8, time: Duration) -> Duration {
+        (time + self.slicing).min(self.patience(size)) * size.into()
+    }
+
+    /// How long a worker may take over it.
     pub fn patience(&self, size: u8) -> Duration {
         4 * self.cost(size) + Duration::from_secs(2)
     }

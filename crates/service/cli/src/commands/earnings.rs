@@ -48,6 +48,8 @@ struct Earnings {
     accepted_cost: u64,
     /// Accepted answers that are not on that list, and so count in neither.
     unlisted: usize,
+    /// Accepted lots. Only the leader can measure their cost, so they are not listed either.
+    lots: usize,
     payslips: usize,
     /// In microseconds of one core, as `tally` has them.
     proved_cost: BTreeMap<Credit, u64>,
@@ -113,9 +115,9 @@ impl Earnings {
     /// Holds the steps that the notes name against those that the worker computed.
     fn compare(&mut self, promised: &Promised, own: &OwnCosts) {
         let costs = promised.costs().or(promised.payslips.first().map(|it| &it.costs[..]));
-        for &Accepted(chunk, barrier, request) in &promised.accepted {
+        for answer @ &Accepted(chunk, barrier, request) in &promised.accepted {
             let Some(&cost) = own.get(&(chunk, request)) else {
-                self.unlisted += 1;
+                *(if answer.is_lot() { &mut self.lots } else { &mut self.unlisted }) += 1;
                 continue;
             };
             let stated = costs.map_or(cost, |it| it.get(barrier as usize).copied().unwrap_or(0));
@@ -161,6 +163,12 @@ impl Earnings {
             self.accepted,
             seconds(self.accepted_cost)
         ));
+        if self.lots > 0 {
+            lines.push(format!(
+                "{} of those accepted are lots, which only payslips value",
+                self.lots
+            ));
+        }
         if self.unlisted > 0 {
             lines.push(format!(
                 "{} accepted answers are not on the worker's own list, and count as worth nothing there",

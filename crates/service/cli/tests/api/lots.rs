@@ -47,7 +47,11 @@ impl Stream {
 
     /// Has the next batch proved at the first attempt. Returns the workers who are paid for lots of it.
     async fn prove(&mut self) -> BTreeSet<Address> {
-        let (Self { service, circuit, next }, batch) = (&*self, self.batch());
+        paid_for_lots(&self.receipt_of(self.batch()).await)
+    }
+
+    async fn receipt_of(&mut self, batch: (Vec<Value>, Vec<Fr>)) -> Receipt {
+        let Self { service, circuit, next } = &*self;
         self.send(&batch).await;
         let job = service.settled(*next).await;
         assert_eq!((job.state, job.attempts), (JobState::Published, 1), "{job:?}");
@@ -57,10 +61,20 @@ impl Stream {
         verify(&key, &batch.1, &Proof::from_bytes(&key, &published.proof).unwrap()).unwrap();
         assert_eq!(self.send(&batch).await, job);
 
-        service.await_receipts(*next as usize + 1).await;
-        let mut feed = service.cluster.operator().unwrap().receipts(*next).await.unwrap();
+        let receipt = self.await_receipt(|it| it.batch == *next && it.proved).await;
         self.next += 1;
-        paid_for_lots(&feed.remove(0).receipt.receipt)
+        receipt
+    }
+
+    async fn await_receipt(&self, is_it: impl Fn(&Receipt) -> bool) -> Receipt {
+        let (operator, mut found) = (self.service.cluster.operator().unwrap(), None);
+        eventually("the receipt", async || {
+            let feed = operator.receipts(self.next).await.unwrap();
+            found = feed.into_iter().map(|it| it.receipt.receipt).find(&is_it);
+            found.is_some()
+        })
+        .await;
+        found.unwrap()
     }
 
     async fn convicts(&self) -> BTreeSet<Address> {
@@ -150,6 +164,23 @@ async fn wrong_inputs_fail_the_job_in_the_leaders_words_and_convict_nobody() {
     stream.prove().await;
     assert_eq!(stream.convicts().await, [].into());
     assert_eq!(stream.service.alice.open_uploads().await.unwrap(), []);
+}
+
+#[tokio::test]
+async fn lots_are_paid_by_the_time_of_their_own_batch_and_not_of_a_quick_one_before_it() {
+    let mut stream = Stream::start(vec![Role::Worker]).await;
+    eventually("a paid lot of a slow batch", async || {
+        if stream.prove().await.is_empty() {
+            return false;
+        }
+        let (mut slow, second) = (input(16_000_000), stream.next);
+        slow["in"][1][0] = second.into();
+        let batch = (0..INPUTS).map(|_| (slow.clone(), Fr::from(16_000_098 + second))).unzip();
+        let receipt = stream.receipt_of(batch).await;
+        let step = receipt.steps.iter().position(|it| it == Lot::STEP);
+        step.inspect(|&it| assert!(receipt.costs[it] > 2000, "{} µs", receipt.costs[it])).is_some()
+    })
+    .await;
 }
 
 #[tokio::test]

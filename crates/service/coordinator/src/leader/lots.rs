@@ -1,22 +1,31 @@
 //! Having workers calculate a batch's witnesses, before the batch is acknowledged.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use shardproof_protocol::{Commission, FalseLot, Id, Lot, Reply};
+use shardproof_circuit::Digest;
+use shardproof_protocol::{Address, Commission, FalseLot, Id, Lot, Reply};
 use tokio::sync::oneshot;
 
 use super::{Leader, Result, term_over, unavailable};
-use crate::{evidence, proving::Conviction, records::Calculated, time::Time};
+use crate::{
+    driver::Driver, evidence, proving::Conviction, records::Calculated, spec::RunSpec, time::Time,
+};
 
-/// What a batch owes for its lots. Dropping it leaves them unpaid, and its tenant's next lots then
-/// go to no worker for a while.
-pub struct Tab(Option<(Leader, String, Id)>);
+/// What a batch owes for its lots. If it is dropped, they get a receipt of their own, and its
+/// tenant's next lots go to no worker for a while.
+pub struct Tab {
+    leader: Leader,
+    /// From when lots are offered until they are settled.
+    owed: Mutex<Option<Calculated>>,
+    spec: RunSpec,
+}
 
 impl Leader {
     /// Gives each lot to a worker, for as long as the caller holds it. Each future ends in that
     /// worker's reply, which may be false, or in `None` if it has not answered within `patience`.
+    /// There are none if no worker takes these lots now.
     pub async fn offer_lots(
         &self,
         lots: Vec<Arc<Commission>>,
@@ -24,11 +33,11 @@ impl Leader {
     ) -> Result<Vec<impl Future<Output = Result<Option<Reply>>> + use<>>> {
         let (senders, ends): (Vec<_>, Vec<_>) = lots.iter().map(|_| oneshot::channel()).unzip();
         let callers = Vec::from_iter(lots.iter().map(|it| it.lot.digest()).zip(senders));
-        self.peek(move |driver| {
+        let are_taken = self.peek(move |driver| {
             driver.lots.extend(callers);
-            driver.core.offer_lots(&lots, patience.as_micros() as Time);
-        })
-        .await?;
+            driver.core.offer_lots(&lots, patience.as_micros() as Time)
+        });
+        let ends = if are_taken.await? { ends } else { Vec::new() };
         Ok(ends.into_iter().map(|end| async { end.await.map_err(|_| term_over()) }).collect())
     }
 
@@ -48,28 +57,52 @@ impl Leader {
         self.call(|core| core.proving(|proving| proving.convict(vec![conviction]))).await
     }
 
-    /// To be opened before an upload's lots are offered. `None` if no run would pay for them.
-    pub async fn open_tab(&self, tenant: &str, upload: Id) -> Result<Option<Tab>> {
-        let would_pay = self.peek_ledger(tenant, move |l, _| Ok(l.would_pay_lots(upload))).await?;
-        Ok(would_pay.then(|| Tab(Some((self.clone(), tenant.into(), upload)))))
+    /// For an upload that will be calculated from these `inputs`. `None` if it would get no run.
+    pub async fn open_tab(&self, upload: Id, inputs: Digest) -> Result<Option<Arc<Tab>>> {
+        let spec = self.peek(move |driver| driver.core.ledger(|it| it.open_tab(upload, inputs)));
+        let open = |spec| Arc::new(Tab { leader: self.clone(), owed: Mutex::default(), spec });
+        Ok(spec.await?.map(open))
     }
 }
 
 impl Tab {
-    /// The upload has all its slices. Its first run will pay for these lots.
-    pub async fn close(mut self, answered: Calculated) {
-        settle(self.0.take(), Some(answered)).await
+    /// Sets what each lot earns.
+    pub fn price(&self, cost: Duration) {
+        self.owed().get_or_insert_default().cost = cost.as_micros() as u64;
+    }
+
+    /// This worker has truly answered the lot that begins with the witness `first`.
+    pub fn add(&self, worker: Address, first: u16) {
+        self.owed().get_or_insert_default().lots.entry(worker).or_default().push(first);
+    }
+
+    /// The upload has all its slices. Its first run will pay for the lots.
+    pub async fn close(&self) {
+        let owed = self.owed().take();
+        if let Some(tab) = owed.and_then(|it| self.bill(it)) {
+            self.leader.tell(move |driver| driver.core.ledger(|it| it.credit_lots(tab))).await;
+        }
+    }
+
+    fn owed(&self) -> MutexGuard<'_, Option<Calculated>> {
+        self.owed.lock().expect("no holder panics")
+    }
+
+    fn bill(&self, owed: Calculated) -> Option<RunSpec> {
+        let is_due = !owed.lots.is_empty();
+        is_due.then(|| RunSpec { calculated: Some(owed.into()), ..self.spec.clone() })
     }
 }
 
 impl Drop for Tab {
     fn drop(&mut self) {
-        tokio::spawn(settle(self.0.take(), None));
-    }
-}
-
-async fn settle(tab: Option<(Leader, String, Id)>, answered: Option<Calculated>) {
-    if let Some((leader, tenant, upload)) = tab {
-        leader.tell(move |driver| driver.core.settle_lots(tenant, upload, answered)).await;
+        let Some(owed) = self.owed().take() else { return };
+        let (leader, tenant, tab) =
+            (self.leader.clone(), self.spec.job.tenant.clone(), self.bill(owed));
+        let settle = move |driver: &mut Driver| match tab {
+            Some(tab) => driver.core.ledger(|it| it.pay_lots_apart(tab)),
+            None => driver.core.lots_were_in_vain(tenant),
+        };
+        tokio::spawn(async move { leader.tell(settle).await });
     }
 }

@@ -12,7 +12,7 @@ use shardproof_protocol::{
 use crate::{
     Workshop, keys,
     proving::tasks::{Account, Done, Issued, Sign},
-    records::{Calculated, ReceiptRecord, Stored},
+    records::{ReceiptRecord, Stored},
     setback::Setback,
     storing::{StoredJournal, StoredValue},
 };
@@ -43,16 +43,12 @@ pub(super) async fn draft(task: &Account, shop: &Workshop) -> Result<Done, Setba
     let mut steps = Vec::from_iter(plan.barriers().iter().map(|barrier| barrier.name.into()));
     let mut costs = plan.usual_costs();
     // They came first, and are listed last so that every barrier keeps its number.
-    if let Some(Calculated { cost, lots }) = &record.calculated {
+    if let Some(lots) = &record.calculated {
         steps.push(Lot::STEP.into());
-        costs.push(*cost);
-        let line = |&first: &u16| ReceiptLine {
-            chunk: first.into(),
-            barrier: barriers,
-            credit: Credit::Used,
-        };
-        for (&worker, own) in lots {
-            lines.entry(worker).or_default().extend(own.iter().map(line));
+        costs.push(lots.cost);
+        for (worker, first) in lots.each() {
+            let line = ReceiptLine { chunk: first.into(), barrier: barriers, credit: Credit::Used };
+            lines.entry(worker).or_default().push(line);
         }
     }
     Ok(Done::Drafted(Box::new(Receipt {

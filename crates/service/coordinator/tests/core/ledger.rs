@@ -7,6 +7,7 @@ use shardproof_coordinator::{
     keys::SliceRef,
     ledger::{Event, FinishedUpload, Ledger, Limits, Prior},
     records::{Calculated, Cause, Lookup, Shelved, Statement, Stored, key},
+    spec::RunSpec,
     time::{MILLISECOND, SECOND},
 };
 use shardproof_protocol::{
@@ -276,15 +277,19 @@ fn early_work_stops_once_its_batch_or_its_statement_is_taken() {
 
 #[test]
 fn lots_are_asked_for_only_if_a_run_would_pay_and_those_with_no_run_are_a_miss() {
+    let first_tab = std::cell::OnceCell::new();
     // Whether lots would be asked for, and how two that were answered anyway are settled.
     let outcome = |desk: &mut Desk, batch, statement, is_deleted| {
         let upload = desk.open(batch, statement);
-        let would_pay = desk.ledger.would_pay_lots(upload);
+        let tab = desk.ledger.open_tab(upload, Digest::of(&upload.0));
+        let would_pay = tab.is_some();
+        let tab = first_tab.get_or_init(|| tab.unwrap()).clone();
         if is_deleted {
             desk.ledger.abandon(upload);
         }
         let lots = [(Address([1; 20]), vec![0, 1])].into();
-        desk.ledger.credit_lots(TENANT.into(), upload, Calculated { cost: 1, lots });
+        let calculated = Some(Calculated { cost: 1, lots }.into());
+        desk.ledger.credit_lots(RunSpec { upload, calculated, ..tab });
         if !is_deleted {
             desk.finish(upload, statement, 1);
         }
@@ -301,6 +306,18 @@ fn lots_are_asked_for_only_if_a_run_would_pay_and_those_with_no_run_are_a_miss()
     assert_eq!(outcome(desk, 2, 3, false), paid, "another statement in its place");
     desk.ledger.set_spans(TENANT, SpanSettings { mode: SpanMode::Only, from: None });
     assert_eq!(outcome(desk, 3, 4, false), unasked, "left to a span");
+}
+
+#[test]
+fn the_same_inputs_restart_no_cancelled_job_though_a_worker_gave_other_slices() {
+    let mut desk = desk();
+    for (inputs, witness, is_started) in [(1, 1, true), (1, 2, false), (2, 3, true)] {
+        let upload = desk.open(0, 0);
+        desk.ledger.open_tab(upload, Digest([inputs; 32]));
+        desk.finish(upload, 0, witness);
+        assert_eq!(desk.ledger.live_runs().len(), usize::from(is_started));
+        desk.ledger.cancel(TENANT, 0).unwrap();
+    }
 }
 
 #[test]

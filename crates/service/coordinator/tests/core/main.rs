@@ -9,6 +9,7 @@ mod flood;
 mod hostile;
 mod late_trials;
 mod ledger;
+mod lots;
 mod planning;
 mod quota;
 mod receipts;

@@ -94,12 +94,24 @@ impl Service {
     }
 
     pub async fn submit_as(&mut self, tenant: &str, circuit: Digest, batch: u64) {
+        self.submit_after(tenant, circuit, batch, |_, _| ()).await
+    }
+
+    /// `meanwhile` is called while the upload is open.
+    pub async fn submit_after(
+        &mut self,
+        tenant: &str,
+        circuit: Digest,
+        batch: u64,
+        meanwhile: impl FnOnce(&mut Core, Id),
+    ) {
         let (public, prior, slices) =
             (self.cut.public.clone(), Prior::default(), slices(&self.cut));
         let statement = Statement::new(circuit, 1, &public);
         let opened =
             self.core.ledger(|l| l.open(tenant, batch, statement, public.clone(), None, &prior));
         let id = opened.unwrap().unwrap();
+        meanwhile(&mut self.core, id);
         for (slice, bytes) in slices.iter().zip(&self.cut.slices) {
             self.shop.blobs.put(&keys::pack(id, slice.pack), bytes.clone().into()).await.unwrap();
         }

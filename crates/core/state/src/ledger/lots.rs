@@ -1,0 +1,38 @@
+//! Which run pays for an upload's lots: the first of its job, or else one that does nothing more.
+
+use shardproof_circuit::Digest;
+use shardproof_protocol::{Id, JobName};
+
+use super::{Event, Ledger};
+use crate::{records::UploadRecord, spec::RunSpec};
+
+impl Ledger {
+    /// The upload will be calculated from these `inputs`. Returns what its lots are to be credited
+    /// with, or `None` if it would get no run now, and is not worth the fleet's time.
+    pub fn open_tab(&mut self, upload: Id, inputs: Digest) -> Option<RunSpec> {
+        let open = self.uploads.get_mut(&upload)?;
+        open.inputs = Some(inputs);
+        let UploadRecord { tenant, batch, statement, .. } = open.record.clone();
+        let job = self.tenants.get(&tenant).and_then(|it| it.jobs.get(&batch));
+        let may_repeat = job.is_some_and(|job| job.states(statement) && job.has_witness());
+        let runs = !may_repeat && self.runs_at_once(&tenant, batch, statement);
+        self.spec(JobName { tenant, batch, run: upload }, statement, upload).ok().filter(|_| runs)
+    }
+
+    /// The upload has all its slices, so the first run of its job will pay for the `tab`'s lots.
+    pub fn credit_lots(&mut self, tab: RunSpec) {
+        match self.uploads.get_mut(&tab.upload) {
+            Some(open) => open.tab = Some(tab),
+            None => self.pay_lots_apart(tab),
+        }
+    }
+
+    /// For lots whose batch gets no run.
+    pub fn pay_lots_apart(&mut self, mut tab: RunSpec) {
+        tab.job.run = self.fresh_id();
+        // It names no folder, so it keeps none from the collector.
+        tab.upload = tab.job.run;
+        self.events.push_back(Event::LotsSettled(tab.job.tenant.clone(), None));
+        self.events.push_back(Event::LotsApart(tab));
+    }
+}
