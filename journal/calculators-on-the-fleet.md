@@ -45,7 +45,7 @@ So replies now wait up to 100 ms for others, and eight witnesses share a vector.
 | Acknowledge the inputs, and make `calculate` the run's first barrier, unchecked. | It would save the examination, and shorten the call. But a stale lot then costs a whole proof and the dearest blame. Slices would have to be journalled with their signatures, and each new leader would run hostile code for an acknowledged job. It was not built. |
 | Let the scheduler place and hedge lots. | Its backstop copies an endless calculator over the fleet. A slow one marks honest workers as late, and an accomplice of the tenant gains their standing. |
 | Compile on the way to the first lot. | That takes 10 to 20 times as long as a lot, so a worker who sits could hold a batch for as long. |
-| Pay by fuel. | Cache misses make one instruction a hundred times another. Pay follows the CPU time of the leader's latest calculation, and a worker's time follows the pay. |
+| Pay by fuel. | Cache misses make one instruction a hundred times another. Pay follows the CPU time of [a witness that the leader draws](lots-pay.md), and a worker's time follows its latest calculation. |
 
 ## The review's findings
 
@@ -68,7 +68,6 @@ So replies now wait up to 100 ms for others, and eight witnesses share a vector.
 ## What is left
 
 - A worker trusts Wasmtime's sandbox with its key, as the leader does. A child process with no files would be a second wall. Until then there is `--no-calculators`.
-- Lots get no `accepted` note, so a worker has no claim if a receipt omits them.
 - A span's receipt pays for no lots, so [the leader calculates](bugs/lots-go-unpaid.md) the batches of `span --only`.
 - The wanted cores count no lots, and a fleet with no idle time sends them back to the leader.
 - The simulator's tenants send no inputs. The lots' state machine has tests of its own in virtual time.

@@ -4,6 +4,7 @@ The reviewer wrote none of the code. It looked for lost data, wrong answers, fal
 **It only read the code.** Nothing was compiled or run, so no finding has been reproduced, and the sizes below are estimates. The findings stand as they were found, before any fix.
 
 Findings 1 to 5 have since been fixed. For 3, outsiders fill at most three quarters of the wanted cores. The fixes of 2, 4 and 5 have no test of their own.
+So have [6](bugs/false-vote-about-a-lot.md), [7](lots-pay.md) and [the first of the low ones](bugs/other-slices-restart-a-job.md).
 
 It found no wrong answer, and no way to convict an honest worker.
 

@@ -10,4 +10,4 @@
 
 **Tests.** `lots_are_asked_for_only_if_a_run_would_pay_…` in the coordinator's `tests/core/ledger.rs`.
 
-**Cost.** The leader calculates all batches of `span --only`. A batch that loses its run while its lots are out still leaves them unpaid, and only the rest after a miss bounds that.
+**Cost.** The leader calculates all batches of `span --only`. A batch that loses its run while its lots are out left them unpaid, until they got [receipts of their own](../lots-pay.md).
