@@ -10,7 +10,7 @@ use std::process::{Child, Command, ExitCode, Output, Stdio};
 use wasmtime::Module;
 
 use crate::module::{ENGINE, unusable};
-use crate::{Calculator, Error, Wanted};
+use crate::{Calculator, Error, Wanted, cage};
 
 const ARGUMENT: &str = "compile-calculator";
 /// The child's exit status if its output says why the file is invalid.
@@ -27,8 +27,12 @@ pub struct Bounds {
     pub cpu_seconds: u64,
 }
 
-/// Does the work of [`Calculator::compile_in_child`], if that has started this process.
-pub fn serve_as_compiler() -> Option<ExitCode> {
+/// What this very program has made with `precompile_module`, and passed on only through pipes.
+pub(crate) struct MachineCode(pub Vec<u8>);
+
+/// Does the work of [`Calculator::compile_in_child`] or [`Caged`](crate::Caged), if one of those has
+/// started this process.
+pub fn serve_as_child() -> Option<ExitCode> {
     let compile = || -> wasmtime::Result<_> {
         let (mut wasm, mut out) = (Vec::new(), io::stdout());
         io::stdin().read_to_end(&mut wasm)?;
@@ -39,28 +43,47 @@ pub fn serve_as_compiler() -> Option<ExitCode> {
         };
         Ok(out.write_all(&output).and_then(|()| out.flush()).and(Ok(status))?)
     };
-    (std::env::args_os().nth(1)? == ARGUMENT).then(|| compile().unwrap_or(ExitCode::FAILURE))
+    let status = match std::env::args_os().nth(1)?.to_str()? {
+        ARGUMENT => compile(),
+        cage::ARGUMENT => cage::serve(),
+        _ => return None,
+    };
+    Some(status.unwrap_or(ExitCode::FAILURE))
 }
 
 impl Calculator {
     /// Like [`Self::compile`], in a copy of this program, whose `main` must begin with
-    /// [`serve_as_compiler`]. The result is `None` if the child did not finish within its `bounds`.
-    #[expect(unsafe_code, reason = "wasmtime cannot check machine code")]
+    /// [`serve_as_child`]. The result is `None` if the child did not finish within its `bounds`.
     pub fn compile_in_child(
         wasm: &[u8],
         threads: usize,
         wanted: &Wanted,
         bounds: Bounds,
     ) -> Result<Option<Self>, Error> {
-        Self::compiling_bytes(wasm).map(drop)?;
-        let interrupted = |why: String| Error::Interrupted(format!("its compiler failed: {why}"));
+        MachineCode::compile(wasm, threads, wanted, bounds)?.map(MachineCode::load).transpose()
+    }
+}
+
+impl MachineCode {
+    /// This runs a little of it.
+    #[expect(unsafe_code, reason = "wasmtime cannot check machine code")]
+    pub fn load(self) -> Result<Calculator, Error> {
+        // SAFETY: it is all of the output of `precompile_module`, as the type says.
+        let module = unsafe { Module::deserialize(&ENGINE, self.0) };
+        Calculator::of(&module.map_err(|error| interrupted(format!("{error:#}")))?)
+    }
+
+    pub fn compile(
+        wasm: &[u8],
+        threads: usize,
+        wanted: &Wanted,
+        bounds: Bounds,
+    ) -> Result<Option<Self>, Error> {
+        Calculator::compiling_bytes(wasm).map(drop)?;
         let Output { status, stdout, .. } = run_child(wasm, threads, wanted, bounds)
             .map_err(|error| interrupted(error.to_string()))?;
         if status.success() {
-            // SAFETY: this very program has made it with `precompile_module`, and written all of it
-            // to a pipe that only the two processes have.
-            let module = unsafe { Module::deserialize(&ENGINE, stdout) };
-            Self::of(&module.map_err(|error| interrupted(format!("{error:#}")))?).map(Some)
+            Ok(Some(Self(stdout)))
         } else if status.code() == Some(INVALID.into()) {
             Err(unusable(String::from_utf8_lossy(&stdout)))
         } else if status.signal().is_some_and(|it| OUTSIDE_SIGNALS.contains(&it)) {
@@ -71,15 +94,24 @@ impl Calculator {
     }
 }
 
-fn run_child(wasm: &[u8], threads: usize, wanted: &Wanted, bounds: Bounds) -> io::Result<Output> {
+fn interrupted(why: String) -> Error {
+    Error::Interrupted(format!("its compiler failed: {why}"))
+}
+
+pub(crate) fn copy_of_this_program(argument: &str) -> io::Result<Command> {
     // An upgrade may have replaced the program's file.
     let program =
         if cfg!(target_os = "linux") { "/proc/self/exe".into() } else { std::env::current_exe()? };
     let mut command = Command::new(program);
-    command.arg(ARGUMENT).env("RAYON_NUM_THREADS", threads.to_string());
+    command.arg(argument).stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null());
+    Ok(command)
+}
+
+fn run_child(wasm: &[u8], threads: usize, wanted: &Wanted, bounds: Bounds) -> io::Result<Output> {
+    let mut command = copy_of_this_program(ARGUMENT)?;
+    command.env("RAYON_NUM_THREADS", threads.to_string());
     // A backtrace takes memory, just when there is none.
-    command.env("RUST_BACKTRACE", "0").stderr(Stdio::null());
-    let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;
+    let mut child = command.env("RUST_BACKTRACE", "0").spawn()?;
     let confined = confine(&child, bounds);
     if confined.is_ok() {
         // This fails only if the child has ended, and its status says why.

@@ -120,7 +120,14 @@ impl Instance {
     }
 
     /// Runs the circuit.
-    pub fn calculate(mut self, input: &Input, witness_len: u32) -> Result<Witness> {
+    pub fn calculate(self, input: &Input, witness_len: u32) -> Result<Witness> {
+        let witness = Witness::from_bytes(self.witness_file(input, witness_len)?)?;
+        witness.check_values()?;
+        Ok(witness)
+    }
+
+    /// The same, as the content of a .wtns file, and unchecked.
+    pub fn witness_file(mut self, input: &Input, witness_len: u32) -> Result<Vec<u8>> {
         self.init.call(&mut self.store, 0)?;
         let (shared, mut names, mut given) = (self.shared()?, String::new(), 0);
         signals::visit(input.json(), &mut |signal| {
@@ -140,9 +147,7 @@ impl Instance {
             let value = self.memory.data(&self.store).get(shared..shared + 32);
             file.extend_from_slice(value.ok_or(Trap::MemoryOutOfBounds)?);
         }
-        let witness = Witness::from_bytes(file)?;
-        witness.check_values()?;
-        Ok(witness)
+        Ok(file)
     }
 
     fn set(&mut self, shared: usize, signal: Signal) -> Result<()> {

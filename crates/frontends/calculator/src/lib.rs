@@ -7,6 +7,7 @@
 
 mod batch;
 mod cache;
+mod cage;
 mod compiler;
 mod field;
 mod inputs;
@@ -18,7 +19,8 @@ mod shortcuts;
 mod signals;
 
 pub use batch::{Interest, Wanted};
-pub use compiler::{Bounds, serve_as_compiler};
+pub use cage::Caged;
+pub use compiler::{Bounds, serve_as_child};
 pub use inputs::Input;
 pub use module::{Calculator, MAX_BYTES};
 pub use own::OwnCalculator;

@@ -64,7 +64,7 @@ pub fn main<C: Subcommand>(
     about: &'static str,
     run: impl FnOnce(C, Output) -> Result<Outcome>,
 ) -> ExitCode {
-    if let Some(status) = shardproof_calculator::serve_as_compiler() {
+    if let Some(status) = shardproof_calculator::serve_as_child() {
         return status;
     }
     let outcome = config::expand(std::env::args_os().collect()).and_then(|args| {

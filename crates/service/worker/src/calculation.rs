@@ -1,14 +1,13 @@
 //! From a lot's inputs to its signed slices.
 //!
-//! The calculator is the tenant's code, so nothing that it does is trusted. An answer is signed only
-//! once it has passed the judge's own check. For any other outcome nothing is signed.
+//! The calculator is the tenant's code, so it runs in a child, and nothing that it does is trusted. An
+//! answer is signed only once it has passed the judge's own check. Otherwise nothing is signed.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::slice;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use shardproof_calculator::{Bounds, Calculator, Input, Wanted};
+use shardproof_calculator::{Bounds, Caged, Input, Wanted};
 use shardproof_circuit::Digest;
 use shardproof_protocol::{Commission, Identity, Lot, Reply, WrongInput};
 use shardproof_prover::Examiner;
@@ -23,7 +22,7 @@ pub struct Calculation {
     pub(crate) identity: Identity,
     pub(crate) commission: Commission,
     /// Only a lot of no witnesses may lack it.
-    pub(crate) calculator: Option<Calculator>,
+    pub(crate) calculator: Option<Caged>,
     /// What it may take.
     pub(crate) memory_bytes: u64,
     pub(crate) wanted: Wanted,
@@ -33,7 +32,7 @@ pub struct Calculation {
 /// The result of a [`Calculation`], for the core that made it.
 pub struct Calculated {
     pub(crate) lot: Digest,
-    pub(crate) result: Result<(Calculator, Reply)>,
+    pub(crate) result: Result<(Caged, Reply)>,
 }
 
 impl Calculation {
@@ -59,28 +58,26 @@ impl Calculation {
         Calculated { lot, result: answered.ok().context("it panicked").flatten().map(sign) }
     }
 
-    fn answer(
-        &self,
-        read: impl Fn(Digest) -> Result<Bytes, WrongInput>,
-    ) -> Result<(Calculator, Bytes)> {
+    fn answer(&self, read: impl Fn(Digest) -> Result<Bytes, WrongInput>) -> Result<(Caged, Bytes)> {
         let Self { commission: Commission { lot, inputs, .. }, wanted, .. } = self;
         let bounds = Bounds { bytes: self.memory_bytes, cpu_seconds: COMPILING_SECONDS };
         let calculator = match self.calculator.clone() {
             Some(compiled) => compiled,
-            None => Calculator::compile_in_child(&read(lot.calculator)?, 1, wanted, bounds)?
+            None => Caged::compile(&read(lot.calculator)?, wanted, bounds)?
                 .context("the calculator takes too much to compile")?,
         };
         let shards: Vec<_> = lot.shards.iter().copied().map(read).collect::<Result<_, _>>()?;
         let examiner =
             Examiner::new(&shards).context("the circuit has lookups, or is malformed")?;
         drop(shards);
-        let mut slices = Vec::new();
-        for input in Input::parse(inputs)?.iter().take(lot.witnesses.into()) {
-            let witness = calculator.calculate(slice::from_ref(input), 1, wanted, || ())?.remove(0);
+        let (mut slices, mut inputs) = (Vec::new(), Input::parse(inputs)?);
+        inputs.truncate(lot.witnesses.into());
+        calculator.calculate(&inputs, wanted, |witness| {
             slices.extend(examiner.slices(&witness)?);
             let bytes = slices.iter().map(|slice| slice.len() + size_of::<u64>()).sum::<usize>();
             ensure!(bytes <= Commission::MAX_ANSWER_BYTES, "the slices are too long");
-        }
+            Ok(())
+        })?;
         let answer = Lot::answer(&slices);
         lot.examine(&examiner, &answer).context("it is no witness of the statement")?;
         Ok((calculator, answer))

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use shardproof_calculator::{Calculator, Interest};
+use shardproof_calculator::{Caged, Interest};
 use shardproof_circuit::Digest;
 use shardproof_protocol::{Commission, Dropped, Identity, Report, Source, WrongInput};
 
@@ -23,7 +23,7 @@ pub(super) struct Lots {
     /// The worker's own, of which lots take a part.
     limit: u64,
     held: Vec<Held>,
-    compiled: Weighed<Digest, Calculator>,
+    compiled: Weighed<Digest, Caged>,
 }
 
 pub(super) struct Held {
@@ -37,7 +37,7 @@ pub(super) struct Held {
 }
 
 enum Stage {
-    Waiting(Box<Commission>, Option<Calculator>),
+    Waiting(Box<Commission>, Option<Caged>),
     Running {
         _interest: Interest,
     },
@@ -64,10 +64,10 @@ fn dropped(request: Digest, why: Dropped) -> Action {
 }
 
 /// What one witness at a time takes, with these shards.
-fn calculating_bytes(calculator: &Calculator, shards: &[Source]) -> u64 {
+fn calculating_bytes(calculator: &Caged, shards: &[Source]) -> u64 {
     let add =
         |sum: u64, it: &Source| sum.saturating_add(it.bytes.saturating_mul(MEMORY_A_SHARD_BYTE));
-    shards.iter().fold(calculator.calculating_bytes(1, 1), add)
+    shards.iter().fold(calculator.calculating_bytes(), add)
 }
 
 impl Lots {
@@ -170,7 +170,7 @@ impl Lots {
         let held = self.held.remove(at.expect("only a lot that started can end"));
         let report = match done.result {
             Ok((calculator, reply)) => {
-                let bytes = calculator.compiled_bytes() as u64;
+                let bytes = calculator.compiled_bytes();
                 self.compiled.insert(held.calculator, bytes, calculator);
                 self.compiled.shrink_to(self.limit / 4);
                 Action::Report(Report::Reply(reply))
