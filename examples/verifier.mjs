@@ -3,14 +3,17 @@
 
 import { readFileSync, realpathSync } from "node:fs";
 import { fileURLToPath } from "node:url";
-import { ContractFactory, JsonRpcProvider, Wallet } from "ethers";
+import { ContractFactory, FetchRequest, JsonRpcProvider, Wallet } from "ethers";
 import solc from "solc";
 
 /** The account of PRIVATE_KEY on the node at RPC_URL, or else the node's own first account, as anvil has. */
 export async function account() {
   const { RPC_URL = "http://127.0.0.1:8545", PRIVATE_KEY } = process.env;
+  // The compiler blocks this thread, which would then not notice that the node has closed an idle connection.
+  const request = new FetchRequest(RPC_URL);
+  request.setHeader("connection", "close");
   // With its cache, ethers may give a transaction the nonce of the one before.
-  const node = new JsonRpcProvider(RPC_URL, undefined, { cacheTimeout: -1, pollingInterval: 250 });
+  const node = new JsonRpcProvider(request, undefined, { cacheTimeout: -1, pollingInterval: 250 });
   return PRIVATE_KEY ? new Wallet(PRIVATE_KEY, node) : node.getSigner();
 }
 

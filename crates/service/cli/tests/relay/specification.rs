@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 
 use serde_json::{Value, json};
 
-use crate::rig::{Rig, eventually, said};
+use crate::rig::{Rig, eventually, in_repository, said};
 use crate::signers::remote_signer;
 
 /// For each method that the relay calls, a schema of what the specification allows as its
@@ -106,4 +106,19 @@ async fn on_hardhat_it_posts_to_both_contracts_and_understands_their_refusals() 
     assert!(rig.run(2, &format!("--verifier {registry}")).await.contains("no verifier is at"));
     rig.deploy(rig.register_another_circuit().await).await;
     assert!(rig.run(1, "").await.contains("batch 0: it is for another circuit or key"));
+}
+
+/// Hardhat closes a connection after five idle seconds, and a compilation can block for longer.
+const STANDS_STILL: &str = r#"
+const deployer = await (await import(process.argv[2])).account();
+Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 7000);
+await deployer.getNonce();
+"#;
+
+#[tokio::test]
+async fn the_examples_still_reach_hardhat_after_a_long_compilation() {
+    let rig = Rig::start_on_hardhat().await;
+    let (script, module) = (rig.path("script.mjs"), in_repository("examples/verifier.mjs"));
+    std::fs::write(&script, STANDS_STILL).unwrap();
+    rig.example(script.to_str().unwrap(), &[module.to_str().unwrap()]);
 }
