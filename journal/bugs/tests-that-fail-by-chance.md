@@ -13,3 +13,24 @@
 **Found by.** An independent review of 5b42e6e, which ran the test suite on a busy machine.
 
 A test that fails now keeps its folder, with the logs, and says where it is.
+
+## A second search
+
+One test of 1,579 failed in CI after three clean runs. The tests of real processes were then read, and repeated at a load of 100 to 330 on 32 cores.
+
+| cause | found by | fix |
+|---|---|---|
+| `spoil_block` read each file of a Garage that was renaming some. | CI | It looks only at finished blocks, and passes over one that has gone. |
+| Three tests of claims took the first worker with a payslip, who may only have been late. | repeating | They take one whose first answer was used. |
+| One write of over 2 s sends a direct upload through the leader. | repeating | That test uses a Garage that never syncs. |
+| The examples compile on the thread that keeps their connection, and Hardhat closes that after 5 s. Users would have met this too. | repeating | They keep no connection open. |
+| The packaging tests bound two ports, let them go, and bound them again seconds later. | reading | They get them from `free_port`. |
+| A restarted Garage found its port taken after 20 s. We think that the killed one was still in a sync: 48 runs in memory did not show it. | an old log | The restart waits for up to two minutes. |
+| A killed store's script leaves children, which may make a file in a folder that is being wiped. | reading | The wipe goes on until the folder is gone. |
+| Four tests compare real times. | an old log, and repeating | They run alone. |
+
+A wrong guess: that a tenants file which is rewritten in place could be read while empty. The coordinator already passes over an empty one.
+Property tests draw new cases in each run. With 20,000 cases each, 22 of those for codecs and their laws passed.
+
+Reading found less than repeating did, and the worst find was no test's fault: a cell waited for ever under a coordinator that no worker could reach.
+An idle cell kept all its workers invited there, so it seemed to have none to spare, and that coordinator never made way.
