@@ -188,3 +188,55 @@ impl Homes {
         spares.retain(|it| !self.travel.is_sent(it.address));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use shardproof_circuit::{Digest, generate::Kind};
+    use shardproof_protocol::api::{SpanMode, SpanSettings};
+    use shardproof_prover::fixture::Fixture;
+
+    use super::*;
+    use crate::keys::SliceRef;
+    use crate::ledger::{FinishedUpload, Ledger, Prior};
+    use crate::records::{Manifest, Statement, Stored};
+    use crate::storing::StoredValue;
+
+    #[tokio::test]
+    async fn a_batch_that_waits_for_its_span_needs_no_worker() {
+        let leader = crate::leader::tests::leader().await;
+        let Fixture { key, public, .. } = Fixture::generated(Kind::Random, 64, 0, 6);
+        let slices = vec![SliceRef { bytes: 1, ..SliceRef::default() }];
+        let manifest = Manifest {
+            public: shardproof_verifier::format_public(&public),
+            log_chunk: 6,
+            slices: slices.clone(),
+        };
+        let witness =
+            Ok((slices, Stored::save(&leader.shop.blobs, "any", &manifest).await.unwrap()));
+        let submit = move |ledger: &mut Ledger| {
+            let (digest, prior) = (Digest::default(), Prior::default());
+            ledger.add_circuit("north", digest, digest, key)?;
+            ledger.set_spans("north", SpanSettings { mode: SpanMode::Only, from: None });
+            let statement = Statement::new(digest, 1, &public);
+            let upload = ledger.open("north", 0, statement, public.clone(), None, &prior)?;
+            ledger.submit(
+                "north",
+                upload.unwrap(),
+                FinishedUpload { public, digest, witness },
+                &prior,
+            )
+        };
+        let (mut homes, vitals) = (Homes::new(0, [0; 32], Demand::default()), Vitals::default());
+        let mut need = async || homes.round(&leader, &vitals, vec![None]).await.unwrap().need;
+        leader.call(|core| core.ledger(submit)).await.unwrap().unwrap();
+        assert!(need().await == Need::Idle);
+
+        leader.call(|core| core.ledger(|it| it.prove_alone("north", 0))).await.unwrap().unwrap();
+        let starves = async {
+            while need().await != Need::Starved {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+        };
+        tokio::time::timeout(Duration::from_secs(120), starves).await.unwrap();
+    }
+}

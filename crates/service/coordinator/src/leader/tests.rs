@@ -1,25 +1,33 @@
-//! A real driver, over a store that never answers.
+//! A real driver, over a store that keeps nothing.
 
 use std::future::pending;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use shardproof_protocol::{Identity, KeyFile};
+use shardproof_circuit::generate::Kind;
+use shardproof_protocol::{Id, Identity, JobName, KeyFile, Lot, Reply};
+use shardproof_prover::fixture::Fixture;
 use shardproof_store::{Blobs, Error, Term, Write};
 
 use super::*;
-use crate::Policy;
+use crate::{Policy, keys};
 
-struct Stalled;
+enum Store {
+    Stalled,
+    Prompt,
+}
 
 #[async_trait::async_trait]
-impl Term for Stalled {
+impl Term for Store {
     fn epoch(&self) -> u64 {
         1
     }
 
     async fn commit(&self, _: Vec<Write>) -> std::result::Result<(), Error> {
-        pending().await
+        match self {
+            Self::Stalled => pending().await,
+            Self::Prompt => Ok(()),
+        }
     }
 
     async fn scan(&self, _: &str) -> std::result::Result<Vec<(String, Vec<u8>)>, Error> {
@@ -33,13 +41,21 @@ impl Term for Stalled {
     async fn resign(&self) {}
 }
 
-#[tokio::test(start_paused = true)]
-async fn callers_who_hang_up_cannot_pile_up_writes() {
+async fn leader_over(store: Store) -> Leader {
     let shop = Workshop::new(Blobs::in_memory(), Blobs::in_memory(), Identity::generate());
     let driver = Driver::recover(Vec::new(), shop.clone(), Policy::default()).await.unwrap();
     let (inbox, calls) = mpsc::channel(8);
-    tokio::spawn(driver.run(Arc::new(Stalled), calls));
-    let (leader, taken) = (Leader::new(inbox, shop, 1), Arc::new(AtomicUsize::new(0)));
+    tokio::spawn(driver.run(Arc::new(store), calls));
+    Leader::new(inbox, shop, 1)
+}
+
+pub(crate) async fn leader() -> Leader {
+    leader_over(Store::Prompt).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn callers_who_hang_up_cannot_pile_up_writes() {
+    let (leader, taken) = (leader_over(Store::Stalled).await, Arc::new(AtomicUsize::new(0)));
     for _ in 0..3 * CALLS_AT_ONCE {
         let taken = taken.clone();
         let skip = leader
@@ -56,4 +72,27 @@ async fn a_core_that_takes_no_calls_has_no_pulse() {
     let leader = Leader::new(inbox, shop, 1);
     tokio::time::sleep(STALL).await;
     assert!(leader.check_pulse().await.unwrap_err().message.contains("stalled"));
+}
+
+#[tokio::test]
+async fn one_bundle_is_filed_however_many_false_lots_a_worker_has_answered() {
+    let (leader, cut) = (leader().await, Fixture::generated(Kind::Random, 64, 0, 6));
+    let (blobs, shard) = (&leader.shop.blobs, Digest::of(&cut.shards[0]));
+    leader.shop.key_blobs.put(&keys::key(shard), cut.shards[0].clone().into()).await.unwrap();
+    let convictions = (0..8).map(|first| {
+        let lot = Lot {
+            job: JobName { tenant: "north".into(), batch: 0, run: Id::default() },
+            first,
+            witnesses: 1,
+            calculator: Digest::default(),
+            inputs: Digest::default(),
+            shards: [shard].into_iter().collect(),
+            public: cut.public.clone(),
+        };
+        let junk = Lot::answer(&[vec![0]]);
+        let claim = Lot::claim(lot.digest(), Digest::of(&junk));
+        leader.convict(lot, Reply::sign(&Identity::from_seed([1; 32]), claim, junk))
+    });
+    futures::future::try_join_all(convictions).await.unwrap();
+    assert_eq!(blobs.list(keys::EVIDENCE).await.unwrap().len(), 2, "a bundle has two copies");
 }

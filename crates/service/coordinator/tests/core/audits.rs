@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use shardproof_accountable::{Commits, Head};
+use shardproof_circuit::generate::Kind;
 use shardproof_coordinator::{
     Workshop,
     proving::{Done, Event, Proving, Task, Work},
@@ -12,6 +13,7 @@ use shardproof_coordinator::{
     time::{MILLISECOND, SECOND},
 };
 use shardproof_protocol::{Id, Identity, Reply, Request, SignedReceipt, api::Credit};
+use shardproof_prover::fixture::Fixture;
 use shardproof_scheduler::Answered;
 use shardproof_store::Blobs;
 
@@ -115,6 +117,12 @@ async fn a_tenant_that_cancels_again_and_again_uses_up_its_own_allowance_and_goe
 async fn an_audit_hands_back_the_allowance_that_it_did_not_use() {
     let allowed = allowances(None).await;
     assert!(allowed.iter().all(|&rows| rows == allowed[0]), "{allowed:?}");
+}
+
+#[tokio::test]
+async fn a_sample_costs_the_rows_of_all_its_lanes() {
+    let rows = 8 * allowances_with_lanes(3, None).await[0];
+    assert!((1 << 23..=1 << 24).contains(&rows), "{rows}");
 }
 
 #[tokio::test]
@@ -242,12 +250,22 @@ async fn every_honest_worker_is_paid_for_a_spoiled_attempt_and_a_second_liar_is_
 /// The rows that each audit may replay, of twenty runs of one tenant and then one of another.
 /// Each has the `outcome` of its allowance, if there is one.
 async fn allowances(outcome: Option<fn(usize) -> Result<Done, Setback>>) -> Vec<usize> {
+    allowances_with_lanes(0, outcome).await
+}
+
+/// The same, in the rows of one lane.
+async fn allowances_with_lanes(
+    log_lanes: u8,
+    outcome: Option<fn(usize) -> Result<Done, Setback>>,
+) -> Vec<usize> {
     let shop = Workshop::new(Blobs::in_memory(), Blobs::in_memory(), Identity::from_seed([1; 32]));
     let ((mut core, cut), mut store) = (core_with_a_circuit(), Store::default());
     let run = submit(&mut core, &cut, 0);
     core.ledger(|l| l.cancel("tenant", 0)).unwrap();
     store.follow(&mut core);
-    let record = store.records().unwrap().proving.journals[&run].record.clone();
+    let mut record = store.records().unwrap().proving.journals[&run].record.clone();
+    let stacking = &mut record.outline.stacking;
+    (stacking.witnesses, stacking.log_lanes) = (1 << log_lanes, log_lanes);
     let journals = (0..).zip(["a"; 20].into_iter().chain(["b"])).map(|(n, tenant)| {
         let head = Head::Passed { barrier: 0, answers: Vec::new() };
         let entries =
@@ -315,4 +333,22 @@ async fn so_is_one_whose_run_ends_before_its_request_is_asked_again() {
         let receipt = trial.run(script).await;
         assert!(!receipt.proved && credits(&receipt, 7).into_keys().eq([Credit::Forfeited]));
     }
+}
+
+/// Each group gets the same false selectors, and only the first's fail a check. The second's slices are lost.
+#[tokio::test]
+async fn a_table_that_cannot_be_replayed_clears_no_colluder() {
+    let cut = Fixture::generated_stack(Kind::Random, 50, 48, 6, 5);
+    let array = cut.array();
+    assert_eq!(array.stacking().groups(), 3);
+    let mut trial = Trial::of([cut.clone(), cut], |chunk| chunk != array.ranges()).await;
+    let script =
+        |turn: Turn| match (turn.attempt, turn.chunk / array.ranges(), turn.chunk % array.ranges())
+        {
+            (1, 0, 1) if turn.barrier == 0 || turn.is_last => (10, Says::Garbage),
+            (1, group, 0) => (group as u8, Says::FalseSelectors),
+            _ => (11, Says::Truth),
+        };
+    assert!(trial.run(script).await.proved);
+    assert_eq!(trial.convicts, [0, 2, 10].map(address).into());
 }

@@ -26,13 +26,12 @@ pub fn job() -> JobName {
 
 /// Each in a pack of its own.
 pub fn slices(cut: &Fixture) -> Vec<SliceRef> {
-    let name = |slice: &Vec<u8>| SliceRef {
-        digest: Digest::of(slice),
-        bytes: slice.len() as u64,
-        pack: Digest::of(slice),
-        offset: 0,
-    };
-    cut.slices.iter().map(name).collect()
+    cut.slices.iter().map(|slice| packed_alone(slice)).collect()
+}
+
+pub fn packed_alone(slice: &[u8]) -> SliceRef {
+    let digest = Digest::of(slice);
+    SliceRef { digest, bytes: slice.len() as u64, pack: digest, offset: 0 }
 }
 
 pub fn core_with_a_circuit() -> (Core, Fixture) {

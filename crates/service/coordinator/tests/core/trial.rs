@@ -16,12 +16,12 @@ use shardproof_protocol::{
     Address, Identity, Note, Reply, Request, SignedReceipt, Workbench,
     api::{Credit, Receipt},
 };
-use shardproof_prover::fixture::Fixture;
+use shardproof_prover::{Answer, fixture::Fixture};
 use shardproof_scheduler::Answered;
 use shardproof_store::{Blobs, Write};
-use shardproof_verifier::format_public;
+use shardproof_verifier::{Fr, format_public};
 
-use crate::rig::{CIRCUIT, Store, job, slices};
+use crate::rig::{CIRCUIT, Store, job, packed_alone};
 
 pub const CHUNKS: u32 = 8;
 
@@ -33,6 +33,8 @@ pub enum Says {
     Malformed,
     /// Flawless, for another witness.
     OtherWitness,
+    /// A table with false selectors, under which the gate keeps its value. Other steps are true.
+    FalseSelectors,
 }
 
 /// A request, as a script sees it.
@@ -83,17 +85,31 @@ impl Trial {
     /// The leader can read the witness of these chunks, and fails the job if it tries another.
     pub async fn new(readable: impl IntoIterator<Item = u32>) -> Self {
         let cuts = [0, 1].map(|batch| Fixture::generated(Kind::Random, 256, batch, 5));
+        let readable = BTreeSet::from_iter(readable);
+        Self::of(cuts, |chunk| readable.contains(&chunk)).await
+    }
+
+    /// The second batch is that of [`Says::OtherWitness`].
+    pub async fn of(cuts: [Fixture; 2], is_readable: impl Fn(u32) -> bool) -> Self {
         let (cut, blobs, run) = (&cuts[0], Blobs::in_memory(), job().run);
         let cut_key = cut.key.to_bytes();
         for key in cut.shards.iter().chain(&cut.bases).chain([&cut_key]) {
             blobs.put(&keys::key(Digest::of(key)), key.clone().into()).await.unwrap();
         }
-        for chunk in readable {
-            let key = keys::pack(run, slices(cut)[chunk as usize].pack);
-            blobs.put(&key, cut.slices[chunk as usize].clone().into()).await.unwrap();
+        let (array, mut slices) = (cut.array(), BTreeMap::new());
+        for chunk in 0..array.chunks() {
+            for (witness, bytes) in array.witnesses(chunk).zip(cut.slices_of(chunk)) {
+                slices.insert((array.place(chunk).range(), witness), packed_alone(bytes));
+                if is_readable(chunk) {
+                    blobs
+                        .put(&keys::pack(run, Digest::of(bytes)), bytes.to_vec().into())
+                        .await
+                        .unwrap();
+                }
+            }
         }
         let (public, log_chunk) = (format_public(&cut.public), cut.key.log_chunk);
-        let manifest = Manifest { public, log_chunk, slices: slices(cut) };
+        let manifest = Manifest { public, log_chunk, slices: slices.into_values().collect() };
         let key = cut.key.clone();
         Self {
             spec: RunSpec {
@@ -102,7 +118,7 @@ impl Trial {
                 circuit: CIRCUIT,
                 cut: Digest::of(&cut_key),
                 key,
-                witnesses: 1,
+                witnesses: array.stacking().witnesses,
                 statement: Digest::of(b"statement"),
                 upload: run,
             },
@@ -212,16 +228,23 @@ impl Trial {
 
     fn answer(&self, request: &Request, says: Says) -> Bytes {
         let (cut, chunk) = match says {
-            Says::Truth => (&self.cuts[0], request.place.chunk),
+            Says::Truth | Says::FalseSelectors => (&self.cuts[0], request.place.chunk),
             Says::Garbage => (&self.cuts[0], (request.place.chunk + 1) % CHUNKS),
             Says::OtherWitness => (&self.cuts[1], request.place.chunk),
             Says::Malformed => return "malformed".into(),
         };
-        let inputs = cut.key.inputs(chunk, [Digest::of(&cut.slices[chunk as usize])]);
-        let request = Request { place: cut.key.place(chunk), inputs, ..request.clone() };
-        let blobs = [&cut.shards, &cut.bases, &cut.slices].into_iter().flatten();
-        let read = |digest| Some(blobs.clone().find(|b| Digest::of(b) == digest)?.clone().into());
-        Workbench::default().answer(&request, read).unwrap().to_bytes().into()
+        let (place, inputs) = (cut.array().place(chunk), cut.named_inputs(chunk));
+        let request = Request { place, inputs, ..request.clone() };
+        let blobs = cut.inputs(chunk);
+        let read =
+            |digest| Some(blobs.iter().find(|it| Digest::of(it.1) == digest)?.1.to_vec().into());
+        let mut answer = Workbench::default().answer(&request, read).unwrap();
+        if let (Answer::Table(rows), Says::FalseSelectors) = (&mut answer, says) {
+            let first_wire = rows[11];
+            rows[0] += Fr::from(1);
+            rows[4] -= first_wire;
+        }
+        answer.to_bytes().into()
     }
 }
 
