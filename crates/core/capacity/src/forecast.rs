@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use shardproof_protocol::api::{Confidence, TenantDemand};
+use shardproof_protocol::api::{Confidence, TenantDemand, owner_of};
 
 /// Cores for each core of steady load. No fleet is busy all the time.
 const HEADROOM: f64 = 1.1;
@@ -117,7 +117,12 @@ impl Forecast {
         let Sizing { worker_start: start, queue_time, tenant_cores } = self.sizing;
         let (mut all, mut prompt, mut widest) = (0.0, 0.0, 0.0f64);
         self.tenants.clear();
+        // A tenant sorts before its spans, which get the cores that it leaves.
+        let (mut loads, mut unused) = (Vec::from_iter(loads), BTreeMap::new());
+        loads.sort_by(|a, b| a.tenant.cmp(&b.tenant));
         for Load { tenant, done, queued, job, target, deadline } in loads {
+            let most =
+                unused.entry(owner_of(&tenant).to_owned()).or_insert(f64::from(tenant_cores));
             let [done, queued, job] = [done, queued, job].map(|it| it.as_secs_f64());
             let account = self.accounts.entry(tenant.clone()).or_default();
             if account.samples.is_empty() {
@@ -135,19 +140,21 @@ impl Forecast {
             let horizon = target.unwrap_or(queue_time).min(left).max(start).as_secs_f64();
             let clearing = queued / horizon;
             let need = clearing.max(load * HEADROOM + clearing * CATCHING_UP);
-            let grant = (FIRST_GRANT + GROWTH * used).min(tenant_cores.into());
+            let grant = (FIRST_GRANT + GROWTH * used).min(*most);
             // Only the operator's word keeps cores waiting, and never a tenant's own deadline.
             let width = target
                 .filter(|_| is_active)
                 .map_or(0.0, |target| job / (COMPUTING * target.max(Self::PERIOD).as_secs_f64()));
-            let standing = width.min(tenant_cores.into());
+            let standing = width.min(*most);
             let steady = if target.is_some() { (load * PROMPT_HEADROOM).min(grant) } else { 0.0 };
-            let steady = steady.min(f64::from(tenant_cores) - standing);
+            let steady = steady.min(*most - standing);
+            let wanted_cores = need.min(grant).max(steady + standing);
+            *most = (*most - wanted_cores).max(0.0);
             all += need.min(grant);
             (prompt, widest) = (prompt + steady, widest.max(standing));
             self.tenants.push(TenantDemand {
                 tenant,
-                wanted_cores: need.min(grant).max(steady + standing),
+                wanted_cores,
                 load_cores: load,
                 queued_core_seconds: queued,
                 target_ms: target.map(|target| target.as_millis() as u64),

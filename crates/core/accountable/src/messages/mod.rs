@@ -7,6 +7,7 @@ mod names;
 mod reply;
 mod request;
 mod signature;
+mod tenants;
 mod testimony;
 
 pub use self::{
@@ -16,5 +17,6 @@ pub use self::{
     reply::Reply,
     request::{JobName, Request},
     signature::Signature,
+    tenants::{owner_of, spans_of},
     testimony::{Said, Testimony},
 };

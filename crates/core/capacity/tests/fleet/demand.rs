@@ -1,7 +1,8 @@
 //! What tenants and workers can do to the bill.
 
-use std::f64::consts::TAU;
+use std::{f64::consts::TAU, time::Duration};
 
+use shardproof_capacity::{Forecast, Load, Sizing};
 use shardproof_protocol::{Address, api::ReadyWorker};
 
 use crate::world::World;
@@ -160,4 +161,21 @@ fn a_worker_that_comes_and_goes_costs_no_more_than_its_absence() {
     for (present, absent) in [(1, 6), (30, 30), (65, 6), (120, 50)] {
         assert!(bill(present, absent).0 <= alone, "{present} s here, {absent} s away");
     }
+}
+
+#[test]
+fn a_tenant_and_its_spans_have_one_limit_of_cores() {
+    let mut forecast =
+        Forecast::new(Duration::ZERO, Sizing { tenant_cores: 100, ..Sizing::default() });
+    let much = Duration::from_secs(1 << 20);
+    let load = |name: &str| Load {
+        tenant: name.into(),
+        done: much,
+        queued: much,
+        job: much,
+        target: None,
+        deadline: None,
+    };
+    forecast.observe(Forecast::PERIOD, ["north.spans", "north", "south"].map(load));
+    assert_eq!(forecast.wanted_cores(), 200);
 }

@@ -136,3 +136,31 @@ fn a_plan_does_not_compare_each_waiting_run_with_every_other() {
     });
     assert!(long < 200 * short, "{long:?} against {short:?}");
 }
+
+#[test]
+fn a_tenant_and_its_spans_have_one_share() {
+    let mut rig = Rig::warm(Tuning::default(), 16, 8);
+    let mut next = [("north", 0), ("north.spans", 1000), ("south", 2000)];
+    while rig.ended.len() < 160 {
+        for (tenant, batch) in &mut next {
+            let ended = rig.ended.iter().filter(|it| it.0 / 1000 == *batch / 1000).count() as u64;
+            if *batch % 1000 < ended + 16 {
+                rig.submit(tenant, *batch);
+                *batch += 1;
+            }
+        }
+        rig.wait(20 * MILLISECOND);
+    }
+    let south = rig.ended[80..160].iter().filter(|(batch, _)| *batch >= 2000).count();
+    assert!((37..=43).contains(&south), "{south} of 80");
+}
+
+#[test]
+fn a_batch_does_not_wait_behind_its_tenants_span() {
+    let mut rig = Rig::warm(Tuning::default(), 16, 8);
+    rig.submit("north.spans", 0).workload.steps.iter_mut().for_each(|step| step.estimate *= 32);
+    rig.wait(MILLISECOND);
+    rig.submit("north", 32);
+    rig.finish();
+    assert_eq!(rig.ended.last().unwrap().0, 0);
+}

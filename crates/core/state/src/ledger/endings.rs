@@ -6,7 +6,7 @@ use shardproof_protocol::api::{ApiError, Seen};
 use shardproof_protocol::{Id, JobName};
 use shardproof_writes::Write;
 
-use super::{Event, Ledger, Prior, tenant::conflict};
+use super::{Event, Ledger, Prior, spans::is_spans, tenant::conflict};
 use crate::{
     proofs::Proved,
     records::{Calculated, Cause, Effort, FailureRecord, JobRecord, Stage, Stored, key, put},
@@ -118,20 +118,33 @@ impl Ledger {
         tracing::info!(tenant, batch, %run, ms, "proved");
         self.counts.latency.add(ms);
         self.counts.proofs += 1;
-        self.adopt(&tenant, batch, job, proved);
+        // Only this job's witness is shown to be true. A twin's may be anything.
+        let kept = Vec::from_iter(self.keep(&tenant, batch, &job));
+        self.end_with_proof(&tenant, batch, job, proved, kept);
         self.share_proof(&tenant, proved);
     }
 
-    /// The only way in which a job is proved.
+    /// Gives a job the proof of another.
     pub(super) fn adopt(&mut self, tenant: &str, batch: u64, mut job: JobRecord, proved: &Proved) {
-        assert!(job.states(proved.statement()), "a proof is adopted for its own statement");
         // A run has one result, so unless one is under way this counts as a new one, with no work in it.
         if job.run().is_none() {
             let earlier = self.tenant(tenant).jobs.get(&batch).map_or(0, |job| job.runs);
             (job.runs, job.effort) = (earlier + 1, Effort::default());
         }
-        let kept = Vec::from_iter(self.keep(tenant, batch, &job));
-        self.conclude(tenant, batch, job, Stage::Proved(proved.stored().clone()), kept);
+        self.end_with_proof(tenant, batch, job, proved, Vec::new());
+    }
+
+    /// The only way in which a job is proved.
+    fn end_with_proof(
+        &mut self,
+        tenant: &str,
+        batch: u64,
+        job: JobRecord,
+        proved: &Proved,
+        writes: Vec<Write>,
+    ) {
+        assert!(job.states(proved.statement()), "a proof is adopted for its own statement");
+        self.conclude(tenant, batch, job, Stage::Proved(proved.stored().clone()), writes);
     }
 
     /// The run's journal is damaged, so a fresh run takes its place. The tenant sees no difference.
@@ -214,7 +227,8 @@ impl Ledger {
     ) {
         self.counts.failures += u64::from(matches!(stage, Stage::Failed(_)));
         (job.stage, job.finished_at) = (stage, Some(self.now));
-        if job.is_final()
+        // A span that failed is made again of a fresh copy.
+        if (job.is_final() || is_spans(tenant))
             && let Some(witness) = &mut job.witness
         {
             witness.manifest = None;

@@ -4,17 +4,26 @@
 //! it, the batch is a span by itself. If the tenant wants only spans, the batch stays a live job
 //! with no run, and so has every promise of an acknowledged job.
 
+use std::collections::BTreeSet;
+
 use shardproof_protocol::{
     Id, JobName,
     api::{ApiError, ErrorCode, SpanMode},
 };
 use shardproof_writes::Write;
 
-use super::{Event, Ledger, tenant::conflict};
-use crate::records::{Cause, JobRecord, KeptRecord, Statement, put};
+use super::{Event, Ledger, submission::OpenUpload, tenant::conflict};
+use crate::{
+    records::{Cause, JobRecord, KeptRecord, Stage, Statement, put},
+    time::{SECOND, Time},
+};
 
 /// Each has a record, and every checkpoint in the bucket holds them all.
 const KEPT_PER_TENANT: usize = 512;
+/// Batches often come out of order, and one that stops waiting for its span is proved twice.
+const GAP_PATIENCE: Time = 30 * SECOND;
+/// For so many bytes that are kept, one of the quota stays free, so that batches still have room.
+const KEPT_PER_FREE: u64 = 4;
 
 fn witnesses_of(job: &JobRecord) -> Option<KeptRecord> {
     let witness = job.witness.as_ref()?;
@@ -48,7 +57,38 @@ impl Ledger {
         job.run().is_some() && job.follows && self.is_left_to_span(name, batch)
     }
 
-    /// For a job that has just got its proof. The write belongs in the same commit.
+    /// Whether a live job should go on waiting. Waiting alone must not fail it.
+    /// `gap` is the tenant's [`Self::first_gap`].
+    pub(super) fn can_expect_span(
+        &self,
+        name: &str,
+        batch: u64,
+        job: &JobRecord,
+        gap: u64,
+    ) -> bool {
+        let waited = job.allowance.saturating_sub(job.deadline.saturating_sub(self.now));
+        self.is_left_to_span(name, batch)
+            && (batch < gap || waited < GAP_PATIENCE)
+            && (waited < job.allowance / 2 || self.is_being_spanned(name, batch))
+    }
+
+    /// The first batch that has failed or is missing, and is not being sent. No span can pass it.
+    pub(super) fn first_gap(&self, name: &str) -> u64 {
+        if !self.wants_only_spans(name) {
+            return u64::MAX;
+        }
+        let tenant = &self.tenants[name];
+        let is_sent =
+            |it: &&OpenUpload| it.record.tenant == name && self.now < it.touched + GAP_PATIENCE;
+        let sent =
+            BTreeSet::from_iter(self.uploads.values().filter(is_sent).map(|it| it.record.batch));
+        let has_failed = |job: &JobRecord| matches!(job.stage, Stage::Failed(_));
+        let is_gap =
+            |batch: &u64| tenant.jobs.get(batch).is_none_or(has_failed) && !sent.contains(batch);
+        (tenant.next_batch..).find(is_gap).expect("a tenant's batches end")
+    }
+
+    /// For a job whose own run has just proved it. The write belongs in the same commit.
     pub(super) fn keep(&mut self, name: &str, batch: u64, job: &JobRecord) -> Option<Write> {
         let spanning = &self.tenants.get(name)?.spanning;
         let is_wanted = spanning.mode != SpanMode::Off && batch >= spanning.next_batch;
@@ -62,12 +102,18 @@ impl Ledger {
         Some(write)
     }
 
-    /// Kept witnesses take no more of the quota than they leave free, so batches still have room.
     /// `uncounted` is 1 if the batch has yet to come.
     fn has_room_to_keep(&self, name: &str, statement: Statement, uncounted: u64) -> bool {
         let bytes = self.witness_bytes(name, statement);
-        let free = self.quota().saturating_sub(self.stored_bytes(name) + uncounted * bytes);
-        self.tenants[name].kept.len() < KEPT_PER_TENANT && self.kept_bytes(name) + bytes <= free
+        let copy = if self.wants_only_spans(name) { 0 } else { bytes };
+        let free = self.quota().saturating_sub(self.stored_bytes(name) + uncounted * bytes + copy);
+        self.tenants[name].kept.len() < KEPT_PER_TENANT
+            && self.kept_bytes(name) + bytes <= KEPT_PER_FREE * free
+    }
+
+    /// If so, a span may copy any of its witnesses, and not only those that are kept.
+    pub(super) fn wants_only_spans(&self, name: &str) -> bool {
+        self.tenants.get(name).is_some_and(|it| it.spanning.mode == SpanMode::Only)
     }
 
     pub(super) fn kept_bytes(&self, name: &str) -> u64 {

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use shardproof_protocol::Id;
-use shardproof_protocol::api::{ApiError, ErrorCode};
+use shardproof_protocol::api::{ApiError, ErrorCode, owner_of};
 
 use super::Ledger;
 use crate::time::Time;
@@ -60,7 +60,7 @@ impl Ledger {
         url_life: Time,
     ) -> Result<(), ApiError> {
         let (most, now) = (QUOTAS * self.quota(), self.now);
-        let litter = self.litter.entry(tenant.into()).or_default();
+        let litter = self.litter.entry(owner_of(tenant).into()).or_default();
         let own = litter.folders.get(&upload).copied().unwrap_or_default();
         let granted = own.granted + if url_life > 0 { bytes } else { 0 };
         if litter.bytes - own.bytes > most

@@ -182,6 +182,7 @@ impl Ledger {
         for (name, tenant) in &ledger.tenants {
             ledger.live.extend(tenant.live().map(|(run, batch, _)| (run, (name.clone(), batch))));
         }
+        ledger.abandon_copies();
         ledger
     }
 

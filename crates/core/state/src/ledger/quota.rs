@@ -2,12 +2,14 @@
 //!
 //! Keys and witnesses count at the most that they could take. That is known before a byte is
 //! stored, and follows from the records, so there is no count to keep or to recover.
+//!
+//! A span copies its witnesses. So each that waits for one counts twice, and the span is never refused.
 
 use std::collections::BTreeSet;
 
 use shardproof_circuit::Digest;
 use shardproof_protocol::Id;
-use shardproof_protocol::api::{ApiError, ErrorCode};
+use shardproof_protocol::api::{ApiError, ErrorCode, spans_of};
 use shardproof_prover::{Cut, CutKey, Price};
 
 use super::Ledger;
@@ -201,7 +203,7 @@ impl Ledger {
         batch: u64,
         new: Statement,
     ) -> Result<(), ApiError> {
-        let bytes = self.witness_bytes(tenant, new);
+        let bytes = self.room_for(tenant, new);
         self.check_queue(tenant, batch)?;
         self.check_storage(tenant, "this witness", bytes, ErrorCode::QueueFull)?;
         self.check_uploads(tenant, new, |limit| limit)
@@ -219,7 +221,7 @@ impl Ledger {
         let is_busy = self.tenants[tenant].live().next().is_some()
             || self.leftovers(tenant).any(|id| self.uploads[&id].is_promised);
         let code = if is_busy { ErrorCode::QueueFull } else { ErrorCode::Forbidden };
-        let bytes = self.witness_bytes(tenant, statement);
+        let bytes = self.room_for(tenant, statement);
         let check = |ledger: &Self| {
             ledger.check_storage(tenant, "this witness", bytes, code)?;
             ledger.check_uploads(tenant, statement, |limit| limit)
@@ -312,15 +314,43 @@ impl Ledger {
     }
 
     pub(super) fn stored_bytes(&self, tenant: &str) -> u64 {
-        let witnesses = self.witnesses(tenant);
         let unfinished = self.tenants.get(tenant).map(|tenant| tenant.unfinished_circuits.values());
         let keys = self.registered(tenant).chain(unfinished.into_iter().flatten().copied());
         let calculators =
             self.tenants.get(tenant).into_iter().flat_map(|it| it.calculators.values());
         let kept = keys.map(|size| size.stored).chain(calculators.map(|it| 2 * it.bytes));
         let retired = self.tenants.get(tenant).into_iter().flat_map(|it| it.retired.values());
-        let kept = kept.chain([self.kept_bytes(tenant)]);
-        kept.chain(retired.copied()).chain(witnesses.map(|it| self.witness_bytes(tenant, it))).sum()
+        let (for_spans, unproved) = (self.kept_bytes(tenant), self.unproved_bytes(tenant));
+        let copies = self.copy_room(tenant).max(self.unproved_bytes(&spans_of(tenant)));
+        kept.chain(retired.copied()).chain([for_spans, unproved, copies]).sum()
+    }
+
+    fn unproved_bytes(&self, tenant: &str) -> u64 {
+        // Most tenants have no spans, and should not pay for a search of the uploads.
+        let witnesses = self.tenants.contains_key(tenant).then(|| self.witnesses(tenant));
+        witnesses.into_iter().flatten().map(|it| self.witness_bytes(tenant, it)).sum()
+    }
+
+    /// What is set aside for the copies that spans make.
+    fn copy_room(&self, tenant: &str) -> u64 {
+        let waiting = if self.wants_only_spans(tenant) { self.unproved_bytes(tenant) } else { 0 };
+        self.kept_bytes(tenant) + waiting
+    }
+
+    /// Room is set aside for one copy of each witness, and a rival call may be making another.
+    pub(super) fn check_copy(&self, tenant: &str, span: Statement) -> Result<(), ApiError> {
+        let copied = self.unproved_bytes(&spans_of(tenant));
+        let left = self.copy_room(tenant).saturating_sub(copied);
+        let more = self.witness_bytes(tenant, span).saturating_sub(left);
+        match more == 0 || self.uploads_of(&spans_of(tenant)).is_empty() {
+            true => Ok(()),
+            false => self.check_storage(tenant, "a second span", more, ErrorCode::QueueFull),
+        }
+    }
+
+    /// What a new witness would add to [`Self::stored_bytes`].
+    fn room_for(&self, tenant: &str, statement: Statement) -> u64 {
+        self.witness_bytes(tenant, statement) * (1 + u64::from(self.wants_only_spans(tenant)))
     }
 
     pub(super) fn witness_bytes(&self, tenant: &str, statement: Statement) -> u64 {

@@ -20,6 +20,10 @@ fn out_of_date(why: String) -> ApiError {
     ApiError::new(ErrorCode::Conflict, format!("{why}; read /v1/spans again"))
 }
 
+pub(super) fn is_spans(name: &str) -> bool {
+    owner_of(name) != name
+}
+
 impl Ledger {
     /// What the tenant is shown.
     pub fn spanning(&self, name: &str) -> Spanning {
@@ -97,8 +101,11 @@ impl Ledger {
     /// Records the plan, unless it is the latest already. Its job is submitted afterwards.
     pub fn plan_span(&mut self, name: &str, plan: SpanPlan) -> Result<(), ApiError> {
         self.may_plan(name, plan.span, plan.first)?;
-        if plan.batches.len() > 1 && !self.is_intact(name, &plan) {
-            return Err(out_of_date("a batch of the span has changed".into()));
+        if plan.batches.len() > 1 {
+            if !self.is_intact(name, &plan) {
+                return Err(out_of_date("a batch of the span has changed".into()));
+            }
+            self.check_copy(name, plan.statement)?;
         }
         if self.tenant(name).spanning.plan.replace(plan.clone()) != Some(plan) {
             self.record_spanning(name);
@@ -126,10 +133,16 @@ impl Ledger {
     ) -> Result<(), ApiError> {
         let plan = self.tenants.get(owner_of(name)).and_then(|it| it.spanning.plan.as_ref());
         let is_planned = plan.is_some_and(|it| (it.span, it.statement) == (number, statement));
-        match owner_of(name) == name || is_planned {
+        match !is_spans(name) || is_planned {
             true => Ok(()),
             false => Err(conflict(number, "of the spans has since been given other batches")),
         }
+    }
+
+    /// The uploads that an earlier leader was filling with copies. Nobody could resume them.
+    pub(super) fn abandon_copies(&mut self) {
+        let copies = self.uploads.iter().filter(|(_, it)| is_spans(&it.record.tenant));
+        Vec::from_iter(copies.map(|(&id, _)| id)).into_iter().for_each(|id| self.abandon(id));
     }
 
     pub(super) fn settle_spans(&mut self) {
@@ -154,7 +167,7 @@ impl Ledger {
             {
                 self.fail(run, Cause::Cancelled.with("one of its batches no longer waits for it"));
             }
-            // Nothing would take its place, and it would keep its witnesses for ever.
+            // Nothing would take its place.
             let has_failed = |job: &JobRecord| matches!(job.stage, Stage::Failed(_));
             if is_off && self.unarchived(&series, plan.span).is_ok_and(has_failed) {
                 drop(self.skip(&series, plan.span));
@@ -175,6 +188,15 @@ impl Ledger {
         }
         self.tenant(name).spanning.next_batch = plan.range().last + 1;
         self.record_spanning(name);
+    }
+
+    /// Whether the batch is in a span that is being copied or proved.
+    pub(super) fn is_being_spanned(&self, name: &str, batch: u64) -> bool {
+        let plan = self.tenants[name].spanning.plan.as_ref();
+        plan.filter(|it| (it.first..=it.range().last).contains(&batch)).is_some_and(|plan| {
+            self.job_of_plan(name, plan).and_then(JobRecord::run).is_some()
+                || !self.uploads_of(&spans_of(name)).is_empty()
+        })
     }
 
     fn is_intact(&self, name: &str, plan: &SpanPlan) -> bool {

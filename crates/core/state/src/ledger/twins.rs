@@ -53,7 +53,9 @@ impl Ledger {
             let running = tenant.live().filter(|(.., job)| !job.follows);
             let mut running: BTreeSet<_> = running.map(|(.., job)| digest(job)).collect();
             let ready = tenant.live().filter(|(.., job)| self.unread_key_of(name, job).is_none());
-            let ready = ready.filter(|&(_, batch, _)| !self.is_left_to_span(name, batch));
+            let gap = self.first_gap(name);
+            let ready =
+                ready.filter(|&(_, batch, job)| !self.can_expect_span(name, batch, job, gap));
             let first = ready.filter(|(.., job)| running.insert(digest(job)));
             promoted.extend(first.map(|(run, batch, _)| (name.clone(), batch, run)));
         }

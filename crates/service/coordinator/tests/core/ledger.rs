@@ -23,22 +23,22 @@ use shardproof_verifier::Fr;
 
 use crate::rig::{CIRCUIT, slices};
 
-const TENANT: &str = "tenant";
+pub const TENANT: &str = "tenant";
 
-struct Desk {
-    ledger: Ledger,
-    cut: Fixture,
+pub struct Desk {
+    pub ledger: Ledger,
+    pub cut: Fixture,
 }
 
 impl Desk {
-    fn new(limits: Limits) -> Self {
+    pub fn new(limits: Limits) -> Self {
         let cut = Fixture::generated(Kind::Random, 64, 0, 4);
         let mut ledger = Ledger::recover(0, limits, [0; 32], Default::default(), [].into());
         ledger.add_circuit(TENANT, CIRCUIT, CIRCUIT, cut.key.clone()).unwrap();
         Self { ledger, cut }
     }
 
-    fn public(&self, statement: u64) -> Vec<Fr> {
+    pub fn public(&self, statement: u64) -> Vec<Fr> {
         self.cut.public.iter().map(|input| *input + Fr::from(statement)).collect()
     }
 
@@ -48,11 +48,11 @@ impl Desk {
         Ok(self.ledger.open(TENANT, batch, statement, public, None, &prior)?.unwrap())
     }
 
-    fn open(&mut self, batch: u64, statement: u64) -> Id {
+    pub fn open(&mut self, batch: u64, statement: u64) -> Id {
         self.try_open(batch, 1, self.public(statement)).unwrap()
     }
 
-    fn refusal(&mut self, batch: u64) -> Option<ApiError> {
+    pub fn refusal(&mut self, batch: u64) -> Option<ApiError> {
         self.try_open(batch, 1, self.public(batch)).err()
     }
 
@@ -72,13 +72,13 @@ impl Desk {
     }
 
     /// With a statement of its own. Returns the run.
-    fn submit(&mut self, batch: u64) -> Id {
+    pub fn submit(&mut self, batch: u64) -> Id {
         let upload = self.open(batch, batch);
         self.finish(upload, batch, 1);
         upload
     }
 
-    fn status(&self, batch: u64) -> JobStatus {
+    pub fn status(&self, batch: u64) -> JobStatus {
         let Ok(Lookup::Here((status, _))) = self.ledger.job(TENANT, batch) else { panic!("gone") };
         status
     }

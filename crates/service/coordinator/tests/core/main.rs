@@ -18,6 +18,7 @@ mod rig;
 mod service;
 mod shown;
 mod slicing;
+mod spans;
 mod spreading;
 mod trial;
 mod twins;

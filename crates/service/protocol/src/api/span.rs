@@ -1,6 +1,7 @@
 //! Spans: runs of a tenant's consecutive batches, each proved as one.
 
 use serde::{Deserialize, Serialize};
+pub use shardproof_accountable::{owner_of, spans_of};
 use shardproof_circuit::Digest;
 use utoipa::ToSchema;
 
@@ -8,19 +9,6 @@ use super::JobStatus;
 
 /// The most batches of one span.
 pub const MAX_SPAN_BATCHES: u16 = 256;
-
-/// No tenant's own name has a dot.
-const SUFFIX: &str = ".spans";
-
-/// A tenant's spans are jobs, numbered from 0 like its batches. This is their `tenant`.
-pub fn spans_of(tenant: &str) -> String {
-    format!("{tenant}{SUFFIX}")
-}
-
-/// The tenant that a job's `tenant` stands for, whether the job is a batch or a span.
-pub fn owner_of(name: &str) -> &str {
-    name.strip_suffix(SUFFIX).unwrap_or(name)
-}
 
 /// What the service does with a tenant's batches. It is stored by position.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

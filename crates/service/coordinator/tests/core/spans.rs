@@ -1,0 +1,137 @@
+//! Which witnesses wait for a span, for how long, and in whose quota.
+
+use shardproof_circuit::Digest;
+use shardproof_coordinator::{
+    ledger::{FinishedUpload, Ledger, Limits, Prior},
+    records::{Cause, SpanPlan, Statement, Stored},
+    time::{SECOND, Time},
+};
+use shardproof_protocol::{
+    Id,
+    api::{ApiError, ErrorCode, SpanMode, SpanSettings, Waiting, spans_of},
+};
+use shardproof_verifier::Fr;
+
+use crate::{
+    ledger::{Desk, TENANT},
+    rig::{self, CIRCUIT, Store, core_with_a_circuit, slices},
+    service::{Service, truth},
+};
+
+const ONLY: SpanSettings = SpanSettings { mode: SpanMode::Only, from: None };
+
+impl Desk {
+    fn only_spans(limits: Limits) -> Self {
+        let mut desk = Self::new(limits);
+        desk.ledger.set_spans(TENANT, ONLY);
+        desk
+    }
+
+    /// Those that still wait for a span then.
+    fn waiting_at(&mut self, now: Time) -> Vec<u64> {
+        self.ledger.at(now).tick();
+        self.ledger.spanning(TENANT).ready.iter().map(|it| it.batch).collect()
+    }
+
+    /// Returns how many batches its quota took.
+    fn full() -> (Self, u16) {
+        let limits = Limits { storage_quota_mib: 1, queue_limit: 999, ..Limits::default() };
+        let (mut desk, mut count) = (Self::only_spans(limits), 0);
+        while !desk.ledger.spanning(TENANT).is_full {
+            desk.submit(count.into());
+            count += 1;
+        }
+        (desk, count)
+    }
+}
+
+/// Plans span 0, of the first `count` batches, and opens the upload for its copy.
+fn begin_copy(ledger: &mut Ledger, public: &[Fr], count: u16) -> Result<Id, ApiError> {
+    let public = public.repeat(count.into());
+    let statement = Statement::new(CIRCUIT, count, &public);
+    let digest = |batch| ledger.ready(TENANT, batch).unwrap().statement.digest;
+    let batches = (0..count.into()).map(digest).collect();
+    ledger.plan_span(TENANT, SpanPlan { span: 0, statement, first: 0, batches })?;
+    Ok(ledger.open(&spans_of(TENANT), 0, statement, public, None, &Prior::default())?.unwrap())
+}
+
+#[tokio::test]
+async fn only_the_witness_that_made_a_proof_is_kept() {
+    let mut service = Service::start(4).await;
+    let both = SpanSettings { mode: SpanMode::Both, from: None };
+    service.core.ledger(|l| l.set_spans(TENANT, both));
+    service.submit(1).await;
+    service.run(5 * SECOND, truth).await;
+    let (next, state) = service.core.ledger(|l| (l.next_batch(TENANT), l.spanning(TENANT)));
+    assert_eq!((next, Vec::from_iter(state.ready.iter().map(|it| it.batch))), (2, vec![0]));
+}
+
+#[test]
+fn batches_behind_a_failed_one_get_runs_before_their_deadlines() {
+    let mut desk = Desk::only_spans(Limits::default());
+    (0..4).for_each(|batch| _ = desk.submit(batch));
+    desk.ledger.cancel(TENANT, 1).unwrap();
+    assert_eq!(desk.waiting_at(29 * SECOND), [0, 2, 3]);
+    assert_eq!(desk.waiting_at(30 * SECOND), [0]);
+    assert_eq!([2, 3].map(|it| desk.status(it).waiting), [Some(Waiting::Turn); 2]);
+}
+
+#[test]
+fn so_do_those_behind_a_missing_one_once_nobody_is_sending_it() {
+    let mut desk = Desk::only_spans(Limits::default());
+    [0, 2].into_iter().for_each(|batch| _ = desk.submit(batch));
+    desk.ledger.at(20 * SECOND);
+    desk.open(1, 1);
+    assert_eq!(desk.waiting_at(49 * SECOND), [0, 2]);
+    assert_eq!(desk.waiting_at(50 * SECOND), [0]);
+    assert_eq!(desk.status(2).waiting, Some(Waiting::Turn));
+}
+
+#[test]
+fn so_does_any_at_half_its_deadline_unless_its_span_has_begun() {
+    let mut desk = Desk::only_spans(Limits { deadline: 10, ..Limits::default() });
+    (0..3).for_each(|batch| _ = desk.submit(batch));
+    begin_copy(&mut desk.ledger, &desk.cut.public, 2).unwrap();
+    assert_eq!(desk.waiting_at(4 * SECOND), [0, 1, 2]);
+    assert_eq!(desk.waiting_at(5 * SECOND), [0, 1]);
+    assert_eq!(desk.status(2).waiting, Some(Waiting::Turn));
+}
+
+#[test]
+fn the_quota_holds_the_waiting_witnesses_and_one_copy_of_them() {
+    let (mut desk, count) = Desk::full();
+    assert_eq!(desk.refusal(count.into()).unwrap().code, ErrorCode::QueueFull);
+    let rivals = (0..999).map_while(|_| {
+        let upload = begin_copy(&mut desk.ledger, &desk.cut.public, 2).ok()?;
+        desk.ledger.promise(&spans_of(TENANT), upload).ok()
+    });
+    let (copies, count) = (2 * rivals.count() as u64, u64::from(count));
+    assert!(copies + 1 >= count, "{copies} of {count}");
+    assert!((count + copies) * desk.cut.key.max_witness_bytes() <= 1 << 20, "{count}, {copies}");
+}
+
+#[test]
+fn a_span_that_fails_lets_go_of_its_copy() {
+    let (Desk { mut ledger, cut }, _) = Desk::full();
+    let upload = begin_copy(&mut ledger, &cut.public, 2).unwrap();
+    let witness = Ok((slices(&cut).repeat(2), Stored::Inline(Default::default())));
+    let copy = FinishedUpload { public: cut.public.repeat(2), digest: Digest::default(), witness };
+    ledger.submit(&spans_of(TENANT), upload, copy, &Prior::default()).unwrap();
+    assert!(ledger.uploads_in_use().contains(&upload));
+    ledger.fail(upload, Cause::InconsistentWitness.with("a test"));
+    assert!(!ledger.uploads_in_use().contains(&upload));
+}
+
+#[test]
+fn so_does_one_whose_leader_dies_while_it_copies() {
+    let ((mut core, cut), mut store) = (core_with_a_circuit(), Store::default());
+    core.ledger(|l| l.set_spans(TENANT, ONLY));
+    (0..2).for_each(|batch| _ = rig::submit(&mut core, &cut, batch));
+    let upload = core.ledger(|l| begin_copy(l, &cut.public, 2)).unwrap();
+    store.follow(&mut core);
+    assert!(core.keep().uploads.contains(&upload));
+    let mut core = store.elect(0, &cut).unwrap();
+    store.follow(&mut core);
+    assert!(!core.keep().uploads.contains(&upload));
+    assert!(store.records().unwrap().ledger.uploads.is_empty());
+}
