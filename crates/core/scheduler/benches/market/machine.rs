@@ -24,8 +24,12 @@ pub struct Machine {
     pub speed: f64,
     pub round_trip: Time,
     pub link_bytes_per_s: u64,
+    /// Workers with the same number share it.
+    pub link: usize,
     pub link_free: Time,
     pub frozen_until: Time,
+    /// Until then it holds each answer back.
+    pub straggles_until: Time,
     /// With whether each has arrived.
     pub keys: HashMap<Digest, bool>,
     pub fetches: usize,
@@ -47,7 +51,17 @@ impl Machine {
         address.0[..8].copy_from_slice(&(number as u64).to_le_bytes());
         address.0[8..16].copy_from_slice(&born.to_le_bytes());
         let (round_trip, link_bytes_per_s) = (round_trip_ms * MILLISECOND, mbit * 125_000);
-        Self { address, speed, round_trip, link_bytes_per_s, ..Self::default() }
+        Self { address, speed, round_trip, link_bytes_per_s, link: number, ..Self::default() }
+    }
+
+    /// One of eight on a host of the target's fleet.
+    pub fn rented(number: usize, born: Time) -> Self {
+        let link = number / 8;
+        let site = [8, 13].partition_point(|&end| end <= link * 7 % 16);
+        let (round_trip_ms, mbit) = [(20, 2000), (80, 400), (180, 2000)][site];
+        let (round_trip, link_bytes_per_s) = (round_trip_ms * MILLISECOND, mbit * 125_000);
+        let speed = [1.0, 0.6, 0.8][link % 3];
+        Self { speed, round_trip, link_bytes_per_s, link, ..Self::new(number, born) }
     }
 
     /// Returns when its link will have carried them.

@@ -4,6 +4,7 @@
 //! `cargo bench -p shardproof-scheduler -- [PART OF A NAME] [SEED]`
 
 mod machine;
+mod store;
 mod world;
 
 use shardproof_scheduler::{MILLISECOND, SECOND, Time};
@@ -30,8 +31,20 @@ struct Scene {
     /// Workers have one core, and jobs have 32 to 48 chunks, as 2^25 gates of stacked witnesses do.
     /// A circuit has four shards, all circuits have the same bases, and slices are downloaded.
     is_stacked: bool,
+    /// It is one of the target's six cells, as `journal/the-target.md` has them.
+    cell: Option<Cell>,
     /// Its second half is measured.
     length: Time,
+}
+
+/// The first half of the scene has a part of the fleet and of the load, and ends in a pause.
+#[derive(Clone, Copy)]
+struct Cell {
+    /// That part. The other workers join as the pause begins.
+    warm: f64,
+    pause: Time,
+    /// The time between two workers' being exchanged for those of other cells.
+    lending_gap: Time,
 }
 
 const LONE: Scene = Scene {
@@ -44,6 +57,7 @@ const LONE: Scene = Scene {
     fault_gap: None,
     target: None,
     is_stacked: false,
+    cell: None,
     length: 240 * SECOND,
 };
 const BACKLOG: Scene = Scene { name: "backlog-128", tenants: 8, in_flight: 32, ..LONE };
@@ -62,7 +76,17 @@ const TARGETS: Scene = Scene {
 };
 const STACKED: Scene =
     Scene { name: "stacked-1000", circuits: 64, rate: 15.0, is_stacked: true, ..STREAM };
-const SCENES: [Scene; 16] = [
+const GROWN: Cell = Cell { warm: 0.25, pause: 60 * SECOND, lending_gap: 500 * MILLISECOND };
+const CELL: Scene = Scene {
+    name: "cell-grown",
+    workers: 168,
+    tenants: 11,
+    circuits: 3,
+    rate: 2.5,
+    cell: Some(GROWN),
+    ..STREAM
+};
+const SCENES: [Scene; 22] = [
     LONE,
     BACKLOG,
     Scene { name: "faults-128", in_flight: 0, rate: 0.55, fault_gap: Some(4 * SECOND), ..BACKLOG },
@@ -79,6 +103,24 @@ const SCENES: [Scene; 16] = [
     Scene { name: "targets-faults", fault_gap: Some(4 * SECOND), ..TARGETS },
     STACKED,
     Scene { name: "stacked-faults", fault_gap: Some(500 * MILLISECOND), ..STACKED },
+    CELL,
+    Scene { name: "cell-sudden", cell: Some(Cell { pause: 0, ..GROWN }), ..CELL },
+    Scene { name: "cell-cold", cell: Some(Cell { warm: 0.0, ..GROWN }), ..CELL },
+    Scene { name: "cell-restless", cell: Some(Cell { lending_gap: SECOND / 8, ..GROWN }), ..CELL },
+    Scene {
+        name: "cell-warm",
+        cell: Some(Cell { warm: 1.0, pause: 0, lending_gap: 5 * SECOND }),
+        length: 600 * SECOND,
+        ..CELL
+    },
+    Scene {
+        name: "cell-quarter",
+        workers: 42,
+        rate: 0.625,
+        cell: Some(Cell { warm: 1.0, pause: 0, lending_gap: 2 * SECOND }),
+        length: 600 * SECOND,
+        ..CELL
+    },
 ];
 
 fn main() {
@@ -96,14 +138,14 @@ fn main() {
         };
         println!(
             "{:14} {:5.2} jobs/s, median {:5.1} s, 99% {:5.1} s, {:4.1}% busy, {:4.1}% hedged; \
-             a job: {:5.1} downloads, {:6.1} ms of scheduling, its end {:2.0}% off",
+             a job: {:5.1} MB of keys, {:6.1} ms of scheduling, its end {:2.0}% off",
             scene.name,
             jobs * 1e6 / span,
             latency(0.5),
             latency(0.99),
             100.0 * tally.busy as f64 / span / scene.workers as f64,
             100.0 * tally.hedges as f64 / tally.requests as f64,
-            tally.downloads as f64 / jobs,
+            tally.key_bytes as f64 / 1e6 / jobs,
             tally.scheduling.as_secs_f64() * 1e3 / jobs,
             100.0 * tally.errors.get(tally.errors.len() / 2).unwrap_or(&f64::NAN),
         );

@@ -1,5 +1,7 @@
 //! Jobs, machines and the store, around one scheduler.
 
+mod cell;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::{Duration, Instant},
@@ -17,6 +19,7 @@ use shardproof_scheduler::{
 use crate::{
     Scene,
     machine::{Machine, Task},
+    store::{Download, Store, TICK},
 };
 
 /// Of a chunk of 2^17 rows on a fast machine of two cores, and whether each has an MSM.
@@ -56,7 +59,7 @@ pub struct Tally {
     pub busy: Time,
     pub requests: u64,
     pub hedges: u64,
-    pub downloads: u64,
+    pub key_bytes: u64,
     /// Real time, in the scheduler and in telling it what the runs want.
     pub scheduling: Duration,
 }
@@ -85,7 +88,8 @@ pub struct World {
     circuits: Vec<Keys>,
     jobs: BTreeMap<Id, Job>,
     news: Vec<Id>,
-    store_free: Time,
+    store: Store,
+    steps: &'static [(Time, bool)],
     tally: Tally,
 }
 
@@ -127,10 +131,16 @@ impl World {
             let key = |kind, chunk| Key { digest: digest(number, kind, chunk), bytes: KEY_BYTES };
             let basis = |chunk| Key { digest: digest(0, 1, chunk), bytes: KEY_BYTES };
             let chunks = match scene.is_stacked {
+                _ if scene.cell.is_some() => cell::keys(number),
                 true => (0..48).map(|chunk| vec![key(0, chunk % 4), basis(chunk)]).collect(),
                 false => (0..chunks).map(|chunk| vec![key(0, chunk), key(1, chunk)]).collect(),
             };
             Keys { cut: digest(number, 2, 0), chunks }
+        };
+        let bytes_per_s = if scene.cell.is_some() {
+            cell::STORE_BYTES_PER_S
+        } else {
+            STORE_BYTES_PER_S * scene.workers as u64
         };
         Self {
             scene,
@@ -140,17 +150,22 @@ impl World {
             rng: ChaCha8Rng::from_seed([seed; 32]),
             events: BTreeMap::new(),
             count: 0,
-            machines: (0..scene.workers).map(|number| Machine::new(number, 0)).collect(),
+            machines: Vec::new(),
             circuits: (0..scene.circuits as u128).map(circuit).collect(),
             jobs: BTreeMap::new(),
             news: Vec::new(),
-            store_free: 0,
+            store: Store { bytes_per_s, downloads: Vec::new() },
+            steps: if scene.cell.is_some() { &cell::STEPS } else { &STEPS },
             tally: Tally::default(),
         }
     }
 
     pub fn play(mut self) -> Tally {
-        (0..self.scene.workers).for_each(|number| self.join(number));
+        match self.scene.cell {
+            Some(cell) => self.open(cell),
+            None => self.grow(self.scene.workers),
+        }
+        self.deliver();
         (0..self.scene.in_flight).for_each(|_| self.at(SECOND, Self::refill));
         if let target @ Some(_) = self.scene.target {
             let service = Service { share: 0.6 / self.scene.tenants as f64, target };
@@ -209,11 +224,34 @@ impl World {
         answer
     }
 
+    fn machine(&self, number: usize) -> Machine {
+        let new = if self.scene.cell.is_some() { Machine::rented } else { Machine::new };
+        new(number, self.now)
+    }
+
+    fn grow(&mut self, workers: usize) {
+        for number in self.machines.len()..workers {
+            self.machines.push(self.machine(number));
+            self.join(number);
+        }
+    }
+
+    /// Puts a new machine in its place, which has yet to join.
+    fn replace(&mut self, number: usize) -> Machine {
+        let new = self.machine(number);
+        let old = std::mem::replace(&mut self.machines[number], new);
+        self.store.downloads.retain(|it| it.worker != old.address);
+        self.tell(|it| it.leave(old.address));
+        old
+    }
+
     fn join(&mut self, number: usize) {
         let worker = self.machines[number].address;
         let threads = if self.scene.is_stacked { 1 } else { 2 };
         self.machines[number].speed *= if self.scene.is_stacked { STACKED_SPEED } else { 1.0 };
-        let newcomer = Newcomer { threads, cache_bytes: 16 << 30, ..Newcomer::default() };
+        let mut keys = Vec::from_iter(self.machines[number].keys.keys().copied());
+        keys.sort_unstable();
+        let newcomer = Newcomer { threads, cache_bytes: 16 << 30, keys, chunks: Vec::new() };
         self.tell(|it| it.join(worker, newcomer)).expect("there is room");
         self.post(worker, Self::beat);
     }
@@ -226,7 +264,9 @@ impl World {
 
     fn arrive(&mut self) {
         if self.scene.rate > 0.0 {
-            self.submit(false);
+            if self.scene.cell.is_none_or(|cell| self.is_sent(cell)) {
+                self.submit(false);
+            }
             let gap = -self.traffic.random::<f64>().ln() * 1e6 / self.scene.rate;
             self.at(self.now + gap as Time, Self::arrive);
         }
@@ -236,8 +276,7 @@ impl World {
         let Some(gap) = self.scene.fault_gap else { return };
         let [frozen, lost] = [(); 2].map(|()| self.traffic.random_range(0..self.scene.workers));
         self.machines[frozen].frozen_until = self.now + PAUSE;
-        let old = std::mem::replace(&mut self.machines[lost], Machine::new(lost, self.now));
-        self.tell(|it| it.leave(old.address));
+        self.replace(lost);
         self.join(lost);
         self.at(self.now + gap, Self::strike);
     }
@@ -260,7 +299,11 @@ impl World {
             Some(_) => (tenants * lot) as usize,
             None => (tenants + 1.0).powf(lot) as usize - 1,
         };
-        let mut keys = self.circuits[tenant % self.circuits.len()].clone();
+        let circuit = match self.scene.cell {
+            Some(_) => self.traffic.random_range(0..8usize).saturating_sub(5),
+            None => tenant % self.circuits.len(),
+        };
+        let mut keys = self.circuits[circuit].clone();
         if self.scene.is_stacked {
             keys.chunks = keys.chunks[..4 * self.traffic.random_range(8..=12)].into();
         }
@@ -268,7 +311,11 @@ impl World {
         self.count += 1;
         let (run, chunks) = (Id(u128::from(self.count).to_be_bytes()), keys.chunks.len());
         let name = JobName { tenant, batch: self.count, run };
-        let steps = STEPS.map(|(time, is_heavy)| Step { estimate: 2 * time, is_heavy }).into();
+        let steps = self
+            .steps
+            .iter()
+            .map(|&(time, is_heavy)| Step { estimate: 2 * time, is_heavy })
+            .collect();
         let job = Job {
             workload: Workload { job: name, keys, chunk_rows: 1 << 17, steps },
             slice_bytes: vec![if self.scene.is_stacked { SLICE_BYTES } else { 1 << 17 }; chunks],
@@ -291,7 +338,8 @@ impl World {
             job.signers[chunk as usize] = Some(worker);
             job.helpers.insert(worker);
             if job.wanted.is_empty() {
-                self.at(self.now + GAP, move |world| world.proceed(run));
+                let gap = self.scene.cell.map_or(GAP, |_| self.gap());
+                self.at(self.now + gap, move |world| world.proceed(run));
             }
         }
     }
@@ -300,7 +348,7 @@ impl World {
         self.news.push(run);
         let job = self.jobs.get_mut(&run).expect("it is live");
         (job.barrier, job.wanted) = (job.barrier + 1, (0..job.signers.len() as u32).collect());
-        if job.barrier == STEPS.len() {
+        if job.barrier == self.steps.len() {
             let job = self.jobs.remove(&run).expect("it is live");
             let (time, is_patient) = (self.now - job.due, job.workload.job.tenant == PATIENT);
             let error = job.expected.map(|end| end.abs_diff(self.now) as f64 / time as f64);
@@ -320,8 +368,8 @@ impl World {
                 self.tally.requests += 1;
                 self.tally.hedges += u64::from(is_hedge);
                 let Job { barrier, ref workload, .. } = self.jobs[&run];
-                let reads = 1 + usize::from(STEPS[barrier].1);
-                let keys = workload.keys.chunks[chunk as usize][..reads].to_vec();
+                let keys = &workload.keys.chunks[chunk as usize];
+                let keys = if self.steps[barrier].1 { keys } else { &keys[..1] }.to_vec();
                 self.post(worker, move |world, number| {
                     let (now, is_stacked) = (world.now, world.scene.is_stacked);
                     let machine = &mut world.machines[number];
@@ -348,7 +396,7 @@ impl World {
                 self.machines[Machine::number(worker)].warm.remove(&run);
             }
             Command::Prefetch { worker, keys } => self.post(worker, move |world, number| {
-                world.machines[number].prefetch = keys;
+                world.machines[number].prefetch.extend(keys);
                 world.work(number);
             }),
             Command::Ping(worker) => self.post(worker, move |world, _| {
@@ -365,25 +413,39 @@ impl World {
             prefetch.clear();
             self.scheduler.prefetched(*address);
         }
-        while self.machines[number].fetches < FETCHES_AT_ONCE {
-            let machine = &mut self.machines[number];
-            let mut wanted = machine.queue.iter().flat_map(|it| &it.keys).chain(&machine.prefetch);
-            let lacking = wanted.find(|key| !machine.keys.contains_key(&key.digest));
-            let Some(&Key { digest, bytes }) = lacking else { return };
-            let store = STORE_BYTES_PER_S * self.scene.workers as u64;
-            self.store_free = self.store_free.max(self.now) + bytes * SECOND / store;
-            let (worker, done) = (machine.address, machine.download(self.now, bytes));
-            let done = done.max(self.store_free);
-            machine.keys.insert(digest, false);
-            machine.fetches += 1;
-            self.tally.downloads += 1;
-            self.on(worker, done, move |world, number| {
-                world.machines[number].keys.insert(digest, true);
+        let machine = &mut self.machines[number];
+        let asked = machine.queue.iter().map(|task| (&task.keys[..], FETCHES_AT_ONCE));
+        // A request's keys go together. Others go one at a time, on an idle link.
+        for (keys, most) in asked.chain(machine.prefetch.chunks(1).map(|key| (key, 1))) {
+            if machine.fetches >= most {
+                return;
+            }
+            for &key in keys {
+                machine.keys.entry(key.digest).or_insert_with(|| {
+                    machine.fetches += 1;
+                    self.tally.key_bytes += key.bytes;
+                    self.store.downloads.push(Download {
+                        worker: machine.address,
+                        key,
+                        link: (machine.link, machine.link_bytes_per_s),
+                        begins: self.now + machine.round_trip,
+                    });
+                    false
+                });
+            }
+        }
+    }
+
+    fn deliver(&mut self) {
+        for Download { worker, key, .. } in self.store.tick(self.now, self.scene.workers) {
+            self.on(worker, self.now, move |world, number| {
+                world.machines[number].keys.insert(key.digest, true);
                 world.machines[number].fetches -= 1;
-                world.tell(|it| it.cache_changed(worker, &[digest], &[]));
+                world.tell(|it| it.cache_changed(worker, &[key.digest], &[]));
                 world.work(number);
             });
         }
+        self.at(self.now + TICK, Self::deliver);
     }
 
     /// Ends what is done, and begins what can be begun.
@@ -393,11 +455,13 @@ impl World {
         for lane in 0..2 {
             let done = self.machines[number].running[lane].take_if(|(_, end)| *end <= now);
             if let Some((request, _)) = done {
-                self.post(worker, move |world, _| world.answered(worker, request));
+                let Machine { straggles_until, round_trip, .. } = self.machines[number];
+                let delay = round_trip / 2 + Time::from(now < straggles_until) * cell::STRAGGLE;
+                self.on(worker, now + delay, move |world, _| world.answered(worker, request));
             }
             let Machine { queue, running, warm, speed, keys, .. } = &mut self.machines[number];
             let fits = |it: &Task| {
-                usize::from(STEPS[it.barrier].1) == lane
+                usize::from(self.steps[it.barrier].1) == lane
                     && running[lane].is_none()
                     && it.ready <= now
                     && it.keys.iter().all(|key| keys.get(&key.digest) == Some(&true))
@@ -407,7 +471,7 @@ impl World {
             let warm = warm.entry(run).or_default();
             let rebuilds = barrier > 0 && !warm.contains(&chunk);
             warm.push(chunk);
-            let usual = STEPS[barrier].0 + Time::from(rebuilds) * REBUILDING;
+            let usual = self.steps[barrier].0 + Time::from(rebuilds) * REBUILDING;
             let took = (usual as f64 * self.rng.random_range(0.9..1.2) / *speed) as Time;
             let mut end = now + took;
             if let Some((_, other)) = &mut running[1 - lane] {
