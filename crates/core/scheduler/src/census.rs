@@ -78,6 +78,11 @@ impl Fleet {
         self.census.pool[self.census.proven..].iter().map(|(worker, _)| *worker)
     }
 
+    pub fn is_in_pool(&self, chunks: usize, address: &Address) -> bool {
+        let place = self.usable(address).and_then(|worker| worker.place);
+        place.is_some_and(|place| place < self.census.pool_size(chunks))
+    }
+
     /// Those of `named` who are usable and in the pool, once each and in the pool's order.
     pub fn in_pool(
         &self,

@@ -113,9 +113,11 @@ impl Scheduler {
     /// The charge for giving a chunk to a worker who lacks its keys, on top of the wait. The store is
     /// shared, so a download slows all others, and those that are slow then cause more downloads.
     /// The smallest costs a request, and room on the worker.
-    pub(crate) fn toll(&self, run: &Run, chunk: u32, worker: &Worker) -> Time {
-        let lacking =
-            run.workload.keys.chunks[chunk as usize].iter().filter(|it| !worker.holds(it));
+    pub(crate) fn toll(&self, run: &Run, chunk: u32, address: &Address, worker: &Worker) -> Time {
+        let is_paid = |key| self.is_thrifty() && self.downloads.awaits(address, key);
+        let lacking = run.workload.keys.chunks[chunk as usize]
+            .iter()
+            .filter(|it| !worker.holds(it) && !is_paid(it));
         let link = self.tuning.acceptable.link_bytes_per_s;
         lacking.map(|key| JITTER.max(key.bytes * SECOND / link)).sum()
     }

@@ -2,7 +2,7 @@
 //!
 //! Each chunk of a circuit in use is kept on a few workers, so that a hedge seldom waits for a
 //! download. Workers who are near and fast keep more than others. Only a few download at a time, so that a thousand who join do not swamp the store.
-//! A busy circuit gets further copies from placement, which pays for a download once the holders are crowded.
+//! A busy circuit gets further copies from placement, once its holders are far or crowded.
 
 use alloc::{
     collections::{BTreeMap, VecDeque},
@@ -16,9 +16,11 @@ use shardproof_circuit::Digest;
 use crate::{
     Command, Keys, Scheduler, Time,
     costs::Votes,
+    runs::Run,
     table::Table,
     tuning::{
-        CUTS, DOWNLOADS, LULL, ORDER_BYTES, ORDER_TIMEOUT, PREFETCH_PERIOD, RETENTION, SMALL_POOL,
+        CUTS, DOWNLOADS, FOR_COPIES, LULL, ORDER_BYTES, ORDER_TIMEOUT, PREFETCH_PERIOD, RETENTION,
+        SMALL_POOL,
     },
     worker::{Owed, Worker},
 };
@@ -30,6 +32,8 @@ pub struct Cut {
     used: Time,
     /// Who last did a heavy step of each chunk, and so has its keys decoded.
     pub last_hands: Vec<Option<Address>>,
+    /// Who last began to fetch each chunk's keys.
+    pub fetchers: Vec<Option<Address>>,
     /// By barrier and estimate, since the number of witnesses changes the cost.
     pub votes: BTreeMap<(usize, Time), Votes>,
 }
@@ -70,11 +74,13 @@ impl Scheduler {
             is_in_rota: false,
             used: 0,
             last_hands: Vec::new(),
+            fetchers: Vec::new(),
             votes: BTreeMap::new(),
         });
         if keys.chunks.len() > cut.last_hands.len() {
             self.fleet.watch(&keys.chunks[cut.last_hands.len()..]);
             cut.last_hands.resize(keys.chunks.len(), None);
+            cut.fetchers.resize(keys.chunks.len(), None);
             cut.keys = keys.clone();
         }
         cut.used = self.now;
@@ -96,11 +102,27 @@ impl Scheduler {
         }
     }
 
+    pub(crate) fn note_fetcher(&mut self, address: Address, cut: Digest, chunk: u32) {
+        if self.will_hold(&address, &self.cuts[&cut].keys.chunks[chunk as usize]) {
+            self.cuts.entry(cut).and_modify(|it| it.fetchers[chunk as usize] = Some(address));
+        }
+    }
+
+    /// One who has or awaits the chunk's keys, and may not be listed as a holder yet.
+    pub(crate) fn fetcher(&self, run: &Run, chunk: u32) -> Option<Address> {
+        self.cuts[&run.workload.keys.cut].fetchers[chunk as usize].filter(|it| {
+            self.is_thrifty()
+                && self.fleet.is_in_pool(usize::MAX, it)
+                && self.will_hold(it, &run.workload.keys.chunks[chunk as usize])
+        })
+    }
+
     pub(crate) fn prefetch(&mut self) {
         if self.now < self.rota.next {
             return;
         }
         self.rota.next = self.now + PREFETCH_PERIOD;
+        self.review_downloads();
         let mut free = DOWNLOADS;
         self.rota.ordered.retain(|address| {
             let Some(worker) = self.fleet.workers.get_mut(address) else { return false };
@@ -114,7 +136,7 @@ impl Scheduler {
             goes_on
         });
         for _ in 0..self.rota.cuts.len().min(CUTS) {
-            if free == 0 || !self.fleet.has_gathered(self.now) {
+            if free == 0 || !self.may_prefetch(0) || !self.fleet.has_gathered(self.now) {
                 return;
             }
             let id = self.rota.cuts.pop_front().expect("there are so many");
@@ -125,6 +147,10 @@ impl Scheduler {
                 free -= self.prefetch_cut(id, free);
             }
         }
+    }
+
+    fn may_prefetch(&self, ordered: u64) -> bool {
+        self.spent(ordered) < FOR_COPIES
     }
 
     /// How many of the pool have or await each chunk's keys, and how many chunks each of them has.
@@ -170,16 +196,18 @@ impl Scheduler {
             let held = held.get(&address).copied().unwrap_or(0);
             let room = (worker.cache_bytes / 2 / cuts as u64 / chunk_bytes) as usize;
             let share = (wanted * chunks * worth(worker)).div_ceil(all);
-            // Where there are more workers than chunks, a run has no use for two on one worker.
-            let lacking =
-                share.min(if is_large { 1 } else { chunks }).min(room).saturating_sub(held);
+            let lacking = share.min(chunks).min(room).saturating_sub(held);
             let fullness =
-                if is_large { (worker.keys.len() + 1) * all / worth(worker) } else { held };
+                if is_large { (worker.fullness() + 1) * all / worth(worker) } else { held };
             wanting.extend((lacking > 0).then_some((fullness, address, lacking)));
         }
         wanting.sort_unstable();
-        let mut orders = Vec::new();
+        let mut orders: Vec<(Address, Vec<u32>)> = Vec::new();
         for (_, address, lacking) in wanting.into_iter().take(most) {
+            let ordered: usize = orders.iter().map(|(_, order)| order.len()).sum();
+            if !self.may_prefetch(ordered as u64 * chunk_bytes) {
+                break;
+            }
             // Shuffled, so that a lost worker's chunks have their other copies on many machines.
             let shuffle = self.rng.random::<u32>() | 1;
             let worker = &self.fleet.workers[&address];
@@ -189,7 +217,13 @@ impl Scheduler {
                 continue;
             }
             order.sort_by_key(|&c| (copies[c as usize], (c + 1).wrapping_mul(shuffle)));
-            order.truncate(lacking.min(ORDER_BYTES.div_ceil(chunk_bytes) as usize).min(64));
+            order.truncate(
+                lacking.min(ORDER_BYTES.div_ceil(chunk_bytes) as usize).min(if is_large {
+                    1
+                } else {
+                    64
+                }),
+            );
             order.iter().for_each(|&chunk| copies[chunk as usize] += 1);
             orders.push((address, order));
         }
@@ -201,7 +235,10 @@ impl Scheduler {
     /// The worker must have no other order.
     pub(crate) fn order_keys(&mut self, worker: Address, cut: Digest, chunks: Vec<u32>) {
         let keys = chunks.iter().flat_map(|&chunk| &self.cuts[&cut].keys.chunks[chunk as usize]);
-        self.commands.push_back(Command::Prefetch { worker, keys: keys.copied().collect() });
+        let keys = Vec::from_iter(keys.copied());
+        self.downloads.traffic.prefetched_bytes += self.await_keys(worker, &keys);
+        chunks.iter().for_each(|&chunk| self.note_fetcher(worker, cut, chunk));
+        self.commands.push_back(Command::Prefetch { worker, keys });
         let order = Some((cut, chunks, self.now + ORDER_TIMEOUT));
         self.fleet.workers[&worker].prefetch = Prefetch { order, is_downloading: true };
         self.rota.ordered.push(worker);

@@ -21,7 +21,7 @@ use super::{
 use crate::{
     SECOND, Scheduler, Time,
     runs::Run,
-    tuning::{DRAWN, FORGIVEN_ARREARS, SMALL_POOL},
+    tuning::{DRAWN, FOR_WISHES, FORGIVEN_ARREARS, SMALL_POOL},
     worker::Worker,
 };
 
@@ -79,12 +79,21 @@ impl Scheduler {
         }
         let (duration, reviewed) = (shares.duration, (run.attempt, run.barrier));
         let mut layout = Layout { shares, duration, reviewed, trials: BTreeMap::new() };
-        let homes = self.match_chunks(run, &lanes, |lane, given| job.cost(shares, lane, given + 1));
+        let matching =
+            self.match_chunks(run, &lanes, |lane, given| job.cost(shares, lane, given + 1));
+        let (homes, wishes) =
+            (matching.homes(), self.wishes(run, (&job, shares), &lanes, &matching.given));
         if !run.is_resumed && self.tuning.placement.is_none() {
             layout.trials = self.trials(run, &lanes, &homes);
         }
 
+        let cut = run.workload.keys.cut;
         self.work += (lanes.len() + chunks) as u64;
+        for (worker, chunk) in wishes {
+            if self.spent(0) < FOR_WISHES {
+                self.order_keys(worker, cut, vec![chunk]);
+            }
+        }
         let run = &mut self.runs[&id];
         for (chunk, home) in homes {
             run.set_home(chunk, Some(home));
@@ -107,7 +116,7 @@ impl Scheduler {
         let size = if self.tuning.spread || run.is_resumed { usize::MAX } else { chunks };
         // A lone job leaves the leader time to look further for the best workers.
         let drawn = chunks * if self.admission.is_shared() { 1 } else { 4 } + SMALL_POOL;
-        let considered = if fleet.census.pool_size(size) <= drawn || self.tuning.spread {
+        let mut considered = if fleet.census.pool_size(size) <= drawn || self.tuning.spread {
             fleet.in_pool(size, fleet.pool(size))
         } else {
             let each = (2 * DRAWN).max(drawn / chunks);
@@ -119,6 +128,10 @@ impl Scheduler {
             let others = fleet.draw_from_pool(size, lot).take(drawn);
             fleet.in_pool(size, holders.chain(earlier).chain(newcomers).chain(others))
         };
+        // A stranger goes to the back of the line once it is asked, and may still be a chunk's only holder.
+        let fetchers = (0..chunks as u32).filter_map(|chunk| self.fetcher(run, chunk));
+        considered
+            .extend(fleet.in_pool(usize::MAX, fetchers.filter(|it| !fleet.is_in_pool(size, it))));
         let lanes = considered.into_iter().filter(|(address, _)| !run.set_aside.contains(address));
         let lanes = lanes.map(|(address, worker)| {
             let (slowness, round_trip) = (worker.slowness(self.busy), self.round_trip(worker));
@@ -163,13 +176,13 @@ impl Scheduler {
         loads.sum()
     }
 
-    /// Returns the chunks' homes. `cost` is that of one more chunk on a lane that has so many.
-    fn match_chunks(
+    /// `cost` is that of one more chunk on a lane that has so many.
+    fn match_chunks<'a>(
         &self,
         run: &Run,
-        lanes: &[Lane],
+        lanes: &'a [Lane<'a>],
         cost: impl Fn(&Lane, usize) -> Time,
-    ) -> Vec<(u32, Address)> {
+    ) -> Matching<'a> {
         let (id, keys) = (run.workload.job.run, &run.workload.keys.chunks);
         let (mut all, chunks) = (Matching::new(&self.fleet, run, lanes), keys.len());
         let mut left: Vec<_> = (0..chunks).collect();
@@ -213,7 +226,7 @@ impl Scheduler {
         });
 
         // The rest wait for a download, or crowd a worker that has their keys.
-        let mut fetching = vec![0; lanes.len()];
+        let (mut fetching, mut ordered) = (vec![0; lanes.len()], 0);
         let bytes = |chunk: usize| keys[chunk].iter().map(|key| key.bytes).sum::<u64>();
         let cold = |lane: &Lane, given, fetching| {
             cost(lane, given) + self.download(lane.worker, fetching + bytes(0))
@@ -231,18 +244,25 @@ impl Scheduler {
             }
             let offer = |at: usize| {
                 let (lane, given) = (&lanes[at], all.given[at].len());
-                let toll = self.toll(run, chunk as u32, lane.worker);
-                let fetched = if toll == 0 { 0 } else { fetching[at] + bytes(chunk) };
-                (cost(lane, given) + toll + self.download(lane.worker, fetched), at, fetched)
+                let toll = self.toll(run, chunk as u32, &lane.address, lane.worker);
+                let fetched = if lane.worker.holds_all(&keys[chunk]) {
+                    0
+                } else {
+                    fetching[at] + bytes(chunk)
+                };
+                (cost(lane, given) + toll + self.download(lane.worker, fetched), at, fetched, toll)
             };
-            let cold = quickest.peek().map(|top| top.0.1);
-            let choices = all.holders[chunk].iter().copied().chain(cold);
-            if let Some((_, at, fetched)) = choices.map(offer).min() {
+            let fetcher = all.lane_of(self.fetcher(run, chunk as u32));
+            let warm = all.holders[chunk].iter().copied().chain(fetcher);
+            let may_fetch = self.spent(ordered) < 1.0 || warm.clone().next().is_none();
+            let cold = quickest.peek().map(|top| top.0.1).filter(|_| may_fetch);
+            if let Some((_, at, fetched, toll)) = warm.chain(cold).map(offer).min() {
+                ordered += if toll > 0 { bytes(chunk) } else { 0 };
                 fetching[at] = fetching[at].max(fetched);
                 all.give(chunk, Some(at));
             }
         }
-        all.homes()
+        all
     }
 
     fn trials(
@@ -255,7 +275,8 @@ impl Scheduler {
         let is_home = |lane: &Lane| homes.iter().any(|(_, home)| *home == lane.address);
         let strangers = lanes.iter().filter(|it| !it.worker.is_proven() && !is_home(it));
         for lane in strangers.filter(|lane| lane.worker.owed.is_empty()) {
-            let has_waited = self.now > lane.worker.waiting_since + TRIAL_PATIENCE;
+            let has_waited =
+                self.now > lane.worker.waiting_since + TRIAL_PATIENCE && !self.is_store_busy();
             let mut free = (0..keys.len() as u32).filter(|chunk| !trials.contains_key(chunk));
             let held = free.clone().find(|&chunk| lane.worker.holds_all(&keys[chunk as usize]));
             let chunk = held.or_else(|| free.next().filter(|_| has_waited));

@@ -27,6 +27,7 @@ pub struct Offer {
 
 impl Scheduler {
     /// A stranger is considered only if it has answered in this run, or if nobody else is left.
+    /// While the store is busy, one who lacks the keys is considered only in the second case.
     pub(super) fn best_offer(
         &mut self,
         id: Id,
@@ -37,6 +38,13 @@ impl Scheduler {
         let (slot, mut candidates) = (&run.slots[&chunk], self.candidates(run, chunk, lot));
         let work = candidates.len() as u64;
         candidates.retain(|&(at, it)| self.is_free_to_ask(run, slot, at, it));
+        if self.is_store_busy() {
+            let keys = &run.workload.keys.chunks[chunk as usize];
+            let is_warm = |(at, _): &(Address, _)| self.will_hold(at, keys);
+            if self.placed(run, slot).next().is_some() || candidates.iter().any(is_warm) {
+                candidates.retain(is_warm);
+            }
+        }
         let is_known =
             |it: &Worker| it.is_proven() || it.part(id).is_some_and(|part| part.has_answered);
         let has_known = candidates.iter().any(|(_, it)| is_known(it));
@@ -58,7 +66,14 @@ impl Scheduler {
         let crew = shuffled(run.homes.len(), lot).take(DRAWN / 2).filter_map(|at| run.homes[at]);
         let others = fleet.draw_from_pool(chunks, lot).take(DRAWN / 2);
         let own = run.homes[chunk as usize].into_iter().chain(run.slots[&chunk].signer);
-        fleet.in_pool(chunks, own.chain(holders).chain(idle).chain(crew).chain(others))
+        fleet.in_pool(
+            chunks,
+            own.chain(holders)
+                .chain(self.fetcher(run, chunk))
+                .chain(idle)
+                .chain(crew)
+                .chain(others),
+        )
     }
 
     fn offer(&self, run: &Run, chunk: u32, address: Address, worker: &Worker) -> Offer {
@@ -75,7 +90,7 @@ impl Scheduler {
             + (crowding * run.cost_from(run.barrier + 1) as f64) as Time
             + self.download(worker, lacking)
             + self.risk(run, &address);
-        let charge = owed.work / 2 + self.toll(run, chunk, worker);
+        let charge = owed.work / 2 + self.toll(run, chunk, &address, worker);
         let free = worker.free_for(owed.rank, self.now, self.slack.at(self.now));
         let answer = owed.ready.max(free) + owed.work + worker.measured.penalty(self.now) + charge;
         Offer { worker: address, answer, afterwards: if run.is_repeat { 0 } else { afterwards } }

@@ -2,6 +2,7 @@
 
 mod backstop;
 mod hostile;
+mod keys;
 mod load;
 mod outlook;
 mod placement;

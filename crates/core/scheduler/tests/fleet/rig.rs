@@ -18,7 +18,7 @@ pub fn address(number: usize) -> Address {
     Address(std::array::from_fn(|at| (number as u64).to_be_bytes()[at % 8]))
 }
 
-fn key(chunk: u32) -> Key {
+pub fn key(chunk: u32) -> Key {
     Key { digest: Digest::of(&chunk.to_be_bytes()), bytes: KEY_BYTES }
 }
 

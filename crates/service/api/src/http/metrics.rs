@@ -95,6 +95,28 @@ fn singles(
         ("failed_attempts_total", "Proofs that did not verify.", all.failed_attempts),
         ("requests_total", "Requests sent to workers.", all.requests),
         ("hedges_total", "Requests that another worker had been sent too.", all.hedges),
+        ("cold_requests_total", "Requests whose workers lacked keys for them.", all.cold_requests),
+        (
+            "backstop_copies_total",
+            "Overdue requests that the backstop sent to another worker.",
+            all.backstop_copies,
+        ),
+        (
+            "awaited_key_bytes_total",
+            "Bytes of keys that workers lacked for their requests.",
+            all.awaited_key_bytes,
+        ),
+        (
+            "prefetched_key_bytes_total",
+            "Bytes of keys that workers were told to fetch ahead.",
+            all.prefetched_key_bytes,
+        ),
+        (
+            "fetched_key_bytes_total",
+            "Bytes of keys that workers say have arrived.",
+            all.fetched_key_bytes,
+        ),
+        ("slice_bytes_total", "Bytes of slices that workers were given.", all.slice_bytes),
         ("mended_records_total", "Damaged records that were mended.", all.mended_records),
         ("verdicts_total", "Workers ever convicted, in any term.", all.verdicts),
     ];

@@ -124,6 +124,24 @@ pub struct Overview {
     pub requests: u64,
     /// Requests that another worker had too.
     pub hedges: u64,
+    /// Requests whose workers lacked keys for them.
+    #[serde(default)]
+    pub cold_requests: u64,
+    /// Overdue requests that the backstop sent to another worker.
+    #[serde(default)]
+    pub backstop_copies: u64,
+    /// Bytes of keys that workers lacked for their requests.
+    #[serde(default)]
+    pub awaited_key_bytes: u64,
+    /// Bytes of keys that workers were told to fetch ahead.
+    #[serde(default)]
+    pub prefetched_key_bytes: u64,
+    /// Bytes of keys that workers say have arrived.
+    #[serde(default)]
+    pub fetched_key_bytes: u64,
+    /// Bytes of slices that workers were given.
+    #[serde(default)]
+    pub slice_bytes: u64,
     /// Of all terms together.
     pub verdicts: u64,
     /// Records of the metadata store that this leader could not read. Its log names them.
@@ -154,6 +172,12 @@ impl Overview {
             (&mut self.failed_attempts, other.failed_attempts),
             (&mut self.requests, other.requests),
             (&mut self.hedges, other.hedges),
+            (&mut self.cold_requests, other.cold_requests),
+            (&mut self.backstop_copies, other.backstop_copies),
+            (&mut self.awaited_key_bytes, other.awaited_key_bytes),
+            (&mut self.prefetched_key_bytes, other.prefetched_key_bytes),
+            (&mut self.fetched_key_bytes, other.fetched_key_bytes),
+            (&mut self.slice_bytes, other.slice_bytes),
             (&mut self.verdicts, other.verdicts),
             (&mut self.unreadable_records, other.unreadable_records),
             (&mut self.mended_records, other.mended_records),

@@ -1,0 +1,150 @@
+//! The keys that are on their way to workers.
+//!
+//! They come from the store that every barrier waits for. Too many at once make all requests late,
+//! and each late request would then be sent to one more worker who lacks its keys. So while jobs share
+//! the fleet, downloads have a *budget*. Beyond it a request waits for a worker who has its keys.
+//!
+//! Workers say what has arrived, so they can mislead this. So it only puts the backstop's copies off.
+
+use alloc::{collections::BTreeMap, vec::Vec};
+
+use shardproof_accountable::Address;
+
+use crate::{
+    Key, Scheduler, Time,
+    runs::Reason,
+    tuning::{AWAITING, BUDGET_A_WORKER, LEAST_BUDGET, LINGERING, THRIFT},
+    worker::{Owed, short},
+};
+
+/// What workers have been told to get in this term.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Traffic {
+    /// Requests whose workers lacked keys for them.
+    pub cold_requests: u64,
+    /// Of keys that a request waited for.
+    pub awaited_bytes: u64,
+    /// Of keys that were ordered ahead of need.
+    pub prefetched_bytes: u64,
+    /// Of keys of either kind that are said to have arrived.
+    pub fetched_bytes: u64,
+    /// Of slices, whether they travel in an order or not.
+    pub slice_bytes: u64,
+    /// Requests that the backstop sent.
+    pub copies: u64,
+}
+
+#[derive(Default)]
+pub struct Downloads {
+    workers: BTreeMap<Address, Awaited>,
+    bytes: u64,
+    thrifty_until: Time,
+    pub traffic: Traffic,
+}
+
+#[derive(Default)]
+struct Awaited {
+    /// With their sizes.
+    keys: BTreeMap<u64, u64>,
+    /// They are given up unless one arrives by then.
+    until: Time,
+}
+
+impl Downloads {
+    pub fn awaits(&self, worker: &Address, key: &Key) -> bool {
+        self.workers.get(worker).is_some_and(|it| it.keys.contains_key(&short(key.digest)))
+    }
+
+    pub fn give_up(&mut self, worker: Address) {
+        self.bytes -= self.workers.remove(&worker).map_or(0, |it| it.keys.values().sum());
+    }
+}
+
+impl Scheduler {
+    /// Its counts only grow.
+    pub fn traffic(&self) -> Traffic {
+        self.downloads.traffic
+    }
+
+    /// The worker will fetch those of the keys that it lacks. Returns the bytes that this adds.
+    pub(crate) fn await_keys(&mut self, address: Address, keys: &[Key]) -> u64 {
+        let (worker, before) = (&self.fleet.workers[&address], self.downloads.bytes);
+        for key in keys.iter().filter(|key| !worker.holds(key)) {
+            let awaited = self.downloads.workers.entry(address).or_default();
+            if awaited.keys.is_empty() {
+                awaited.until = self.now + AWAITING;
+            }
+            if awaited.keys.insert(short(key.digest), key.bytes).is_none() {
+                self.downloads.bytes += key.bytes;
+            }
+        }
+        self.downloads.bytes - before
+    }
+
+    /// The worker is being sent this request.
+    pub(crate) fn count_traffic(&mut self, address: Address, owed: &Owed, reason: Reason) {
+        let (run, traffic) = (&self.runs[&owed.run], &mut self.downloads.traffic);
+        traffic.copies += u64::from(reason != Reason::Placed);
+        traffic.slice_bytes += if owed.is_warm { 0 } else { run.slice_bytes[owed.chunk as usize] };
+        let (cut, keys) = (run.workload.keys.cut, run.workload.reads(owed.barrier, owed.chunk));
+        if owed.downloads && !self.fleet.workers[&address].holds_all(keys) {
+            traffic.cold_requests += 1;
+            self.downloads.traffic.awaited_bytes += self.await_keys(address, &Vec::from(keys));
+            self.note_fetcher(address, cut, owed.chunk);
+        }
+    }
+
+    pub(crate) fn key_arrived(&mut self, address: Address, key: u64) {
+        let Downloads { workers, bytes, traffic, .. } = &mut self.downloads;
+        let Some(awaited) = workers.get_mut(&address) else { return };
+        let Some(size) = awaited.keys.remove(&key) else { return };
+        (*bytes, traffic.fetched_bytes) = (*bytes - size, traffic.fetched_bytes + size);
+        let worker = &self.fleet.workers[&address];
+        let goes_on = worker.prefetch.has_order()
+            || worker.owed.iter().any(|it| it.downloads && it.is_wanted);
+        awaited.until = self.now + if goes_on { AWAITING } else { LINGERING };
+    }
+
+    /// It has answered, so it has the keys, though it may have more than are listed.
+    pub(crate) fn note_keys_read(&mut self, address: Address, owed: &Owed) {
+        let run = self.runs.get(&owed.run).filter(|_| owed.downloads);
+        for key in run.into_iter().flat_map(|run| run.workload.reads(owed.barrier, owed.chunk)) {
+            self.key_arrived(address, short(key.digest));
+        }
+    }
+
+    pub(crate) fn review_downloads(&mut self) {
+        let Downloads { workers, bytes, thrifty_until, .. } = &mut self.downloads;
+        for (worker, over) in
+            workers.extract_if(.., |_, it| self.now > it.until || it.keys.is_empty())
+        {
+            *bytes -= over.keys.values().sum::<u64>();
+            self.fleet.workers[&worker].measured.unfetched += over.keys.len();
+        }
+        if self.admission.is_shared() {
+            *thrifty_until = self.now + THRIFT;
+        }
+    }
+
+    /// Whether the budget applies. A lone job's downloads delay nobody else.
+    pub(crate) fn is_thrifty(&self) -> bool {
+        self.admission.is_shared() || self.now < self.downloads.thrifty_until
+    }
+
+    /// The share of the budget that would be spent with so many more bytes.
+    pub(crate) fn spent(&self, more: u64) -> f64 {
+        let budget = LEAST_BUDGET.max(BUDGET_A_WORKER * self.fleet.census.pool_size(0) as u64);
+        if self.is_thrifty() { (self.downloads.bytes + more) as f64 / budget as f64 } else { 0.0 }
+    }
+
+    /// Whether the budget is spent.
+    pub(crate) fn is_store_busy(&self) -> bool {
+        self.spent(0) >= 1.0
+    }
+
+    /// Whether the worker has or awaits all of them.
+    pub(crate) fn will_hold(&self, address: &Address, keys: &[Key]) -> bool {
+        let worker = &self.fleet.workers[address];
+        keys.iter().all(|key| worker.holds(key) || self.downloads.awaits(address, key))
+    }
+}

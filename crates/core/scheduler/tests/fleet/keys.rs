@@ -1,0 +1,135 @@
+//! Large keys, from a store whose bandwidth all downloads share.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use shardproof_accountable::Address;
+use shardproof_scheduler::{Command, Key, MILLISECOND, SECOND, Time, Tuning};
+
+use crate::rig::{Habit, Rig, address, key};
+
+const CHUNKS: u32 = 16;
+const BYTES: u64 = 16 << 20;
+const STORE_BYTES_PER_MS: u64 = 64 << 10;
+
+struct Store {
+    rig: Rig,
+    /// By worker and chunk: the bytes that are left, and whether a request waits for them.
+    downloads: BTreeMap<(Address, u32), (u64, bool)>,
+    held: BTreeSet<(Address, u32)>,
+    /// Workers from this one on fetch nothing.
+    honest: Address,
+    most_at_once: usize,
+}
+
+impl Store {
+    /// All workers are proven, and the first have every key.
+    fn new(warm: usize, cold: usize) -> Self {
+        let (mut rig, mut held) =
+            (Rig::new(Tuning::default(), CHUNKS, warm + cold), BTreeSet::new());
+        for number in 0..warm + cold {
+            let keys = 0..if number < warm { CHUNKS } else { 0 };
+            held.extend(keys.clone().map(|chunk| (address(number), chunk)));
+            rig.join_with(number, Habit::Answers, keys, Vec::new());
+        }
+        rig.wait(SECOND);
+        let honest = address(warm + cold);
+        Self { rig, downloads: BTreeMap::new(), held, honest, most_at_once: 0 }
+    }
+
+    /// Eight tenants send them at once. Returns how long they took.
+    fn prove(&mut self, batches: std::ops::Range<u64>) -> Time {
+        let start = self.rig.now;
+        for batch in batches {
+            self.rig.submit(&format!("tenant-{}", batch % 8), batch).workload.keys.chunks =
+                (0..CHUNKS).map(|chunk| vec![Key { bytes: BYTES, ..key(chunk) }]).collect();
+        }
+        while !self.rig.jobs.is_empty() {
+            assert!(self.rig.now < start + 300 * SECOND, "a job hangs");
+            self.rig.wait(MILLISECOND);
+            self.begin_downloads();
+            self.deliver();
+        }
+        self.rig.now - start
+    }
+
+    fn begin_downloads(&mut self) {
+        let mut wanted =
+            Vec::from_iter(self.rig.sent.drain(..).map(|it| (it.worker, it.chunk, true)));
+        for command in self.rig.commands.drain(..) {
+            let Command::Prefetch { worker, keys } = command else { continue };
+            let chunks =
+                (0..CHUNKS).filter(|&at| keys.iter().any(|it| it.digest == key(at).digest));
+            wanted.extend(chunks.map(|chunk| (worker, chunk, false)));
+        }
+        for (worker, chunk, is_awaited) in wanted {
+            if !self.held.contains(&(worker, chunk)) {
+                self.downloads.entry((worker, chunk)).or_insert((BYTES, false)).1 |= is_awaited;
+            }
+        }
+    }
+
+    /// A worker has one download at a time, and begins none for requests that it has handed back.
+    fn deliver(&mut self) {
+        let hands = &mut self.rig.hands;
+        self.downloads.retain(|(worker, _), (left, is_awaited)| {
+            let is_cancelled = *is_awaited && hands[worker].queue.is_empty();
+            *is_awaited &= !is_cancelled;
+            !is_cancelled || *left < BYTES
+        });
+        hands.values_mut().for_each(|hand| hand.habit = Habit::Answers);
+        let mut flowing = BTreeMap::new();
+        for (&(worker, chunk), &(left, is_awaited)) in &self.downloads {
+            if is_awaited {
+                hands.get_mut(&worker).unwrap().habit = Habit::SitsPolitely;
+            }
+            if worker < self.honest {
+                let first = flowing.entry(worker).or_insert((left, chunk));
+                *first = (left, chunk).min(*first);
+            }
+        }
+        self.most_at_once = self.most_at_once.max(flowing.len());
+        for (&worker, &(left, chunk)) in &flowing {
+            let left = left.saturating_sub(STORE_BYTES_PER_MS / flowing.len() as u64);
+            self.downloads.get_mut(&(worker, chunk)).unwrap().0 = left;
+            if left == 0 {
+                self.downloads.remove(&(worker, chunk));
+                self.held.insert((worker, chunk));
+                self.rig.scheduler.cache_changed(worker, &[key(chunk).digest], &[]);
+            }
+        }
+    }
+}
+
+#[test]
+fn workers_without_keys_do_not_slow_a_backlog_nor_flood_the_store() {
+    let (mut alone, mut joined) = (Store::new(8, 0), Store::new(8, 56));
+    let [without, with] = [&mut alone, &mut joined].map(|store| store.prove(0..80));
+    assert!(with <= without, "{with} against {without}");
+    assert!(joined.most_at_once <= 24, "{} downloads at once", joined.most_at_once);
+}
+
+#[test]
+fn a_backlog_of_a_new_circuit_ends_sooner_than_eight_copies_of_its_keys_could_arrive() {
+    let mut store = Store::new(0, 64);
+    let one_copy = u64::from(CHUNKS) * BYTES / STORE_BYTES_PER_MS * MILLISECOND;
+    let time = store.prove(0..40);
+    assert!(time < 8 * one_copy, "{time}, where a copy takes {one_copy}");
+    assert!(store.most_at_once <= 24, "{} downloads at once", store.most_at_once);
+}
+
+#[test]
+fn the_counts_of_keys_are_what_the_store_sent() {
+    let mut store = Store::new(0, 8);
+    store.prove(0..4);
+    let (traffic, sent) = (store.rig.scheduler.traffic(), store.held.len() as u64 * BYTES);
+    assert_eq!(traffic.fetched_bytes, sent);
+    assert!(traffic.awaited_bytes + traffic.prefetched_bytes >= sent, "{traffic:?}");
+    assert!(traffic.cold_requests > 0 && traffic.slice_bytes >= 4 * u64::from(CHUNKS));
+}
+
+#[test]
+fn workers_who_spend_the_budget_and_fetch_nothing_cannot_hold_a_new_circuit() {
+    let mut store = Store { honest: address(16), ..Store::new(0, 64) };
+    let time = store.prove(0..4);
+    assert!(time < 60 * SECOND, "{time}");
+}
