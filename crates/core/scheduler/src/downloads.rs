@@ -6,7 +6,10 @@
 //!
 //! Workers say what has arrived, so they can mislead this. So it only puts the backstop's copies off.
 
-use alloc::{collections::BTreeMap, vec::Vec};
+use alloc::{
+    collections::{BTreeMap, btree_map::Entry},
+    vec::Vec,
+};
 
 use shardproof_accountable::Address;
 
@@ -14,7 +17,7 @@ use crate::{
     Key, Scheduler, Time,
     runs::Reason,
     tuning::{AWAITING, BUDGET_A_WORKER, LEAST_BUDGET, LINGERING, THRIFT},
-    worker::{Owed, short},
+    worker::{Owed, Worker, short},
 };
 
 /// What workers have been told to get in this term.
@@ -46,7 +49,7 @@ pub struct Downloads {
 struct Awaited {
     /// With their sizes.
     keys: BTreeMap<u64, u64>,
-    /// They are given up unless one arrives by then.
+    /// They are given up unless one arrives by then, or a request waits for one.
     until: Time,
 }
 
@@ -57,6 +60,12 @@ impl Downloads {
 
     pub fn give_up(&mut self, worker: Address) {
         self.bytes -= self.workers.remove(&worker).map_or(0, |it| it.keys.values().sum());
+    }
+}
+
+impl Worker {
+    fn is_awaited(&self) -> bool {
+        self.owed.iter().any(|it| it.downloads && it.is_wanted)
     }
 }
 
@@ -74,8 +83,8 @@ impl Scheduler {
             if awaited.keys.is_empty() {
                 awaited.until = self.now + AWAITING;
             }
-            if awaited.keys.insert(short(key.digest), key.bytes).is_none() {
-                self.downloads.bytes += key.bytes;
+            if let Entry::Vacant(new) = awaited.keys.entry(short(key.digest)) {
+                self.downloads.bytes += *new.insert(key.bytes);
             }
         }
         self.downloads.bytes - before
@@ -100,35 +109,38 @@ impl Scheduler {
         let Some(size) = awaited.keys.remove(&key) else { return };
         (*bytes, traffic.fetched_bytes) = (*bytes - size, traffic.fetched_bytes + size);
         let worker = &self.fleet.workers[&address];
-        let goes_on = worker.prefetch.has_order()
-            || worker.owed.iter().any(|it| it.downloads && it.is_wanted);
+        let goes_on = worker.prefetch.has_order() || worker.is_awaited();
         awaited.until = self.now + if goes_on { AWAITING } else { LINGERING };
     }
 
     /// It has answered, so it has the keys, though it may have more than are listed.
     pub(crate) fn note_keys_read(&mut self, address: Address, owed: &Owed) {
         let run = self.runs.get(&owed.run).filter(|_| owed.downloads);
-        for key in run.into_iter().flat_map(|run| run.workload.reads(owed.barrier, owed.chunk)) {
-            self.key_arrived(address, short(key.digest));
+        let keys = run.into_iter().flat_map(|run| run.workload.reads(owed.barrier, owed.chunk));
+        for key in Vec::from_iter(keys.map(|key| short(key.digest))) {
+            self.key_arrived(address, key);
         }
     }
 
     pub(crate) fn review_downloads(&mut self) {
         let Downloads { workers, bytes, thrifty_until, .. } = &mut self.downloads;
-        for (worker, over) in
-            workers.extract_if(.., |_, it| self.now > it.until || it.keys.is_empty())
-        {
-            *bytes -= over.keys.values().sum::<u64>();
-            self.fleet.workers[&worker].measured.unfetched += over.keys.len();
-        }
-        if self.admission.is_shared() {
+        workers.retain(|address, Awaited { keys, until }| {
+            let worker = &mut self.fleet.workers[address];
+            let goes_on = !keys.is_empty() && (self.now <= *until || worker.is_awaited());
+            if !goes_on {
+                *bytes -= keys.values().sum::<u64>();
+                worker.measured.unfetched += keys.len();
+            }
+            goes_on
+        });
+        if self.runs.len() > 1 {
             *thrifty_until = self.now + THRIFT;
         }
     }
 
     /// Whether the budget applies. A lone job's downloads delay nobody else.
     pub(crate) fn is_thrifty(&self) -> bool {
-        self.admission.is_shared() || self.now < self.downloads.thrifty_until
+        self.runs.len() > 1 || self.now < self.downloads.thrifty_until
     }
 
     /// The share of the budget that would be spent with so many more bytes.

@@ -196,7 +196,9 @@ impl Scheduler {
             let held = held.get(&address).copied().unwrap_or(0);
             let room = (worker.cache_bytes / 2 / cuts as u64 / chunk_bytes) as usize;
             let share = (wanted * chunks * worth(worker)).div_ceil(all);
-            let lacking = share.min(chunks).min(room).saturating_sub(held);
+            // Where there are more workers than chunks, a run has no use for two on one worker.
+            let lacking =
+                share.min(if is_large { 1 } else { chunks }).min(room).saturating_sub(held);
             let fullness =
                 if is_large { (worker.fullness() + 1) * all / worth(worker) } else { held };
             wanting.extend((lacking > 0).then_some((fullness, address, lacking)));
@@ -217,13 +219,7 @@ impl Scheduler {
                 continue;
             }
             order.sort_by_key(|&c| (copies[c as usize], (c + 1).wrapping_mul(shuffle)));
-            order.truncate(
-                lacking.min(ORDER_BYTES.div_ceil(chunk_bytes) as usize).min(if is_large {
-                    1
-                } else {
-                    64
-                }),
-            );
+            order.truncate(lacking.min(ORDER_BYTES.div_ceil(chunk_bytes) as usize).min(64));
             order.iter().for_each(|&chunk| copies[chunk as usize] += 1);
             orders.push((address, order));
         }

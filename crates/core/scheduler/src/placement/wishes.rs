@@ -11,7 +11,7 @@ use super::shares::{Job, Lane, Shares};
 use crate::{Scheduler, Time, runs::Run};
 
 /// A download must be worth one part in so many of a run's time.
-const WORTH: Time = 8;
+const WORTH: Time = 4;
 
 impl Scheduler {
     /// Who should fetch which chunk's keys, from the greatest gain. `given` has each lane's chunks.
