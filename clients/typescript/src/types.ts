@@ -377,6 +377,21 @@ export interface components {
         Overview: {
             /**
              * Format: int64
+             * @description Bytes of keys that workers lacked for their requests.
+             */
+            awaited_key_bytes?: number;
+            /**
+             * Format: int64
+             * @description Overdue requests that the backstop sent to another worker.
+             */
+            backstop_copies?: number;
+            /**
+             * Format: int64
+             * @description Requests whose workers lacked keys for them.
+             */
+            cold_requests?: number;
+            /**
+             * Format: int64
              * @description Time spent in the coordinator's core, which runs on one thread.
              */
             core_busy_us: number;
@@ -395,6 +410,11 @@ export interface components {
              * @description Times that a job failed.
              */
             failures: number;
+            /**
+             * Format: int64
+             * @description Bytes of keys that workers say have arrived.
+             */
+            fetched_key_bytes?: number;
             /**
              * Format: int64
              * @description Requests that another worker had too.
@@ -444,6 +464,11 @@ export interface components {
             oldest_job_ms: number;
             /**
              * Format: int64
+             * @description Bytes of keys that workers were told to fetch ahead.
+             */
+            prefetched_key_bytes?: number;
+            /**
+             * Format: int64
              * @description Runs that ended in a proof.
              */
             proofs: number;
@@ -452,6 +477,11 @@ export interface components {
              * @description Sent to workers.
              */
             requests: number;
+            /**
+             * Format: int64
+             * @description Bytes of slices that workers were given.
+             */
+            slice_bytes?: number;
             /**
              * Format: int64
              * @description Records of the metadata store that this leader could not read. Its log names them.

@@ -335,6 +335,18 @@ class Overview(TypedDict):
     Counts for metrics. Those that only grow start from zero with each term of leadership.
     """
 
+    awaited_key_bytes: NotRequired[int]
+    """
+    Bytes of keys that workers lacked for their requests.
+    """
+    backstop_copies: NotRequired[int]
+    """
+    Overdue requests that the backstop sent to another worker.
+    """
+    cold_requests: NotRequired[int]
+    """
+    Requests whose workers lacked keys for them.
+    """
     core_busy_us: int
     """
     Time spent in the coordinator's core, which runs on one thread.
@@ -350,6 +362,10 @@ class Overview(TypedDict):
     failures: int
     """
     Times that a job failed.
+    """
+    fetched_key_bytes: NotRequired[int]
+    """
+    Bytes of keys that workers say have arrived.
     """
     hedges: int
     """
@@ -391,6 +407,10 @@ class Overview(TypedDict):
     """
     Since the oldest unfinished job was acknowledged.
     """
+    prefetched_key_bytes: NotRequired[int]
+    """
+    Bytes of keys that workers were told to fetch ahead.
+    """
     proofs: int
     """
     Runs that ended in a proof.
@@ -398,6 +418,10 @@ class Overview(TypedDict):
     requests: int
     """
     Sent to workers.
+    """
+    slice_bytes: NotRequired[int]
+    """
+    Bytes of slices that workers were given.
     """
     unreadable_records: int
     """
