@@ -10,6 +10,8 @@ const LATELY_S: f64 = 4.0;
 const USUALLY_S: f64 = 300.0;
 /// Beside its load, a cell asks for the cores that would clear its queue in so many seconds.
 const CLEARING_S: f64 = 10.0;
+/// A job gains nothing from more cores than would do its work in so many seconds.
+const QUICKEST_S: f64 = 0.2;
 
 /// All but `tenants` and `reserved` count usual cores.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -18,6 +20,8 @@ pub(super) struct Demand {
     pub wanted: f64,
     /// Its load over the last minutes.
     pub habit: f64,
+    /// What the largest of its tenants' latest jobs could use at once.
+    pub width: f64,
     /// How many have jobs.
     pub tenants: u32,
     /// The share of the whole fleet that its tenants are promised.
@@ -50,6 +54,7 @@ impl Gauge {
         Demand {
             wanted: self.load + queued / CLEARING_S,
             habit: self.habit,
+            width: seconds(tenants.iter().map(|it| it.job).max().unwrap_or(0)) / QUICKEST_S,
             tenants: tenants.iter().filter(|it| it.jobs > 0).count() as u32,
             reserved: tenants.iter().map(|it| it.service.share).sum(),
         }

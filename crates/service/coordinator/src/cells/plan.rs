@@ -79,12 +79,14 @@ pub(super) fn plan(own: usize, musters: &[Option<Muster>], had_a_turn: bool) -> 
     let demands = Vec::from_iter(led.iter().map(|it| it.demand));
     // Neither strangers nor one cell's boasters may make the fleet look too large to need fairness.
     let threads = led.iter().filter_map(|it| it.threads).min().unwrap_or(1);
-    let fractions = shares(&demands, totals[1].max(1.0) * f64::from(threads));
+    // Strangers count only for their own shares, or many newcomers would follow each swing of a few proven.
+    let fleets = [totals[0] + totals[1], totals[1]];
+    let fractions = fleets.map(|all| shares(&demands, all.max(1.0) * f64::from(threads)));
 
-    let mut plan = Plan { share: fractions[us] * totals[1], ..Plan::default() };
+    let mut plan = Plan { share: fractions[1][us] * totals[1], ..Plan::default() };
     let mut left = Vec::from_iter(led.iter().map(|it| it.workers));
     for kind in [1, 0] {
-        let (counts, share) = (&mut counts[kind], |at: usize| fractions[at] * totals[kind]);
+        let (counts, share) = (&mut counts[kind], |at: usize| fractions[kind][at] * totals[kind]);
         let mut movable = Vec::from_iter(led.iter().map(|it| it.movable[kind]));
         loop {
             let over = |at: usize| f64::from(counts[at]) - share(at);
@@ -128,7 +130,7 @@ mod tests {
     use super::{Need::*, *};
 
     fn muster(strangers: u32, proven: u32, need: Need, wanted: f64) -> Option<Muster> {
-        let demand = Demand { wanted, habit: wanted, tenants: 1, reserved: 0.0 };
+        let demand = Demand { wanted, habit: wanted, width: 1e3, tenants: 1, reserved: 0.0 };
         let (workers, movable) = (strangers + proven, [strangers, proven]);
         Some(Muster { workers, movable, need, demand, ..Muster::default() })
     }

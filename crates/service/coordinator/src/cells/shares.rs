@@ -1,7 +1,7 @@
 //! Each cell's share of the fleet.
 //!
 //! The fleet is poured out in rounds, each on top of the last: for reservations, for what is wanted, for
-//! comfort, and by habit. The second is fair between tenants, so a cell that
+//! comfort, by habit, and evenly. The second is fair between tenants, so a cell that
 //! asks for everything takes only what the others do not want.
 
 use super::demand::Demand;
@@ -12,6 +12,8 @@ const FLOOR: f64 = 1.0 / 8.0;
 const AMPLE: f64 = 2.0;
 /// Habits that are far below this many cores count as equal.
 const LEAST_HABIT: f64 = 0.005;
+/// Even a cheap job may have so many chunks.
+const LEAST_WIDTH: f64 = 64.0;
 
 /// The fraction of a fleet of so many `cores` that each cell should have.
 pub(super) fn shares(demands: &[Demand], cores: f64) -> Vec<f64> {
@@ -23,7 +25,9 @@ pub(super) fn shares(demands: &[Demand], cores: f64) -> Vec<f64> {
     round(&|it| (it.reserved, (it.reserved * cores).min(AMPLE * it.wanted)));
     round(&|it| (f64::from(it.tenants.max(1)), it.wanted));
     round(&|it| (it.wanted, AMPLE * it.wanted));
-    round(&|it| (it.habit + LEAST_HABIT, cores));
+    round(&|it| (it.habit + LEAST_HABIT, it.width.max(LEAST_WIDTH).max(2.0 * AMPLE * it.habit)));
+    // No cell has a use for these. If they followed the load, each cell would keep losing its keys.
+    round(&|_| (1.0, cores));
     shares.into_iter().map(|share| share / cores).collect()
 }
 
@@ -47,7 +51,7 @@ mod tests {
     use super::*;
 
     fn wanting(wanted: f64) -> Demand {
-        Demand { wanted, habit: wanted, tenants: 1, reserved: 0.0 }
+        Demand { wanted, habit: wanted, width: 160.0, tenants: 1, reserved: 0.0 }
     }
 
     fn of_160(demands: [Demand; 4]) -> Vec<u32> {
@@ -59,6 +63,16 @@ mod tests {
         assert_eq!(of_160([Demand::default(); 4]), [40; 4]);
         assert_eq!(of_160([70.0, 10.0, 10.0, 10.0].map(wanting)), [112, 16, 16, 16]);
         assert_eq!(of_160([3.0, 0.0, 0.0, 0.0].map(wanting)), [145, 5, 5, 5]);
+    }
+
+    #[test]
+    fn a_fleet_with_cores_to_spare_does_not_follow_every_job() {
+        let narrow = |wanted, habit| Demand { habit, width: 70.0, ..wanting(wanted) };
+        let first_job = [3.0, 0.0, 0.0, 0.0].map(|it| narrow(it, it / 60.0));
+        let uneven = [60.0, 20.0, 45.0, 30.0].map(|it| narrow(it, it / 2.0));
+        for demands in [first_job, uneven] {
+            assert!(shares(&demands, 640.0).iter().all(|it| (640.0 * it).round() == 160.0));
+        }
     }
 
     #[test]
