@@ -5,6 +5,8 @@
 
 use std::hash::{BuildHasher, Hasher};
 use std::hint::black_box;
+use std::ops::Range;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::Bytes;
@@ -29,6 +31,11 @@ impl Fingerprints {
         self.0.extend(next.0);
         self
     }
+
+    /// Whether the file had this piece from byte `at` on. It must be cut as for [`Self::then`].
+    pub fn fit(&self, at: u64, piece: &[u8]) -> bool {
+        self.0.get(at as usize / BLOCK_BYTES..).is_some_and(|it| it.starts_with(&Self::of(piece).0))
+    }
 }
 
 #[inline]
@@ -46,7 +53,7 @@ fn padded(end: &[u8]) -> [u8; BLOCK_BYTES] {
 
 pub(crate) struct Pinned {
     file: Bytes,
-    fingerprints: Fingerprints,
+    fingerprints: Arc<Fingerprints>,
     has_changed: AtomicBool,
 }
 
@@ -60,8 +67,15 @@ impl Block {
     pub const NONE: Self = Self { number: None, bytes: [0; BLOCK_BYTES] };
 }
 
+/// Room for the blocks that any 1 KiB lies in.
+pub(crate) struct Blocks([[u8; BLOCK_BYTES]; 9]);
+
+impl Blocks {
+    pub const EMPTY: Self = Self([[0; BLOCK_BYTES]; _]);
+}
+
 impl Pinned {
-    pub fn new(file: Bytes, fingerprints: Fingerprints) -> Self {
+    pub fn new(file: Bytes, fingerprints: Arc<Fingerprints>) -> Self {
         Self { file, fingerprints, has_changed: false.into() }
     }
 
@@ -81,19 +95,37 @@ impl Pinned {
         ends.as_flattened()[offset % 32..].first_chunk().copied()
     }
 
+    /// The same for up to 1 KiB.
+    #[inline]
+    pub fn copy<'a>(&self, bytes: Range<usize>, Blocks(room): &'a mut Blocks) -> Option<&'a [u8]> {
+        let numbers = bytes.start / BLOCK_BYTES..bytes.end.div_ceil(BLOCK_BYTES);
+        for (copy, number) in room[..numbers.len()].iter_mut().zip(numbers) {
+            self.copy_block(number, copy)?;
+        }
+        Some(&room.as_flattened()[bytes.start % BLOCK_BYTES..][..bytes.len()])
+    }
+
+    #[inline(always)]
+    fn copy_block(&self, number: usize, copy: &mut [u8; BLOCK_BYTES]) -> Option<()> {
+        let mapped = self.file.get(number * BLOCK_BYTES..)?;
+        match mapped.first_chunk() {
+            Some(whole) => *copy = *whole,
+            None => *copy = padded(mapped),
+        }
+        // The compiler takes the mapping to be constant, and might read it in place of the copy.
+        let is_same = self.fingerprints.0.get(number) == Some(&fingerprint(black_box(copy)));
+        if !is_same {
+            self.has_changed.store(true, Relaxed);
+        }
+        is_same.then_some(())
+    }
+
     #[inline]
     fn block<'a>(&self, number: usize, last: &'a mut Block) -> Option<&'a [u8; BLOCK_BYTES]> {
         if last.number != Some(number) {
-            let mapped = self.file.get(number * BLOCK_BYTES..)?;
-            last.bytes = mapped.first_chunk().copied().unwrap_or_else(|| padded(mapped));
-            // The compiler takes the mapping to be constant, and might read it in place of the copy.
-            let found = fingerprint(black_box(&last.bytes));
-            let is_same = self.fingerprints.0.get(number) == Some(&found);
-            last.number = is_same.then_some(number);
-            if !is_same {
-                self.has_changed.store(true, Relaxed);
-                return None;
-            }
+            last.number = None;
+            self.copy_block(number, &mut last.bytes)?;
+            last.number = Some(number);
         }
         Some(&last.bytes)
     }

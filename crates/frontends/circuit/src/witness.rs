@@ -1,6 +1,11 @@
 //! A witness in circom's .wtns format, read in place.
 
-use std::{fs::File, ops::Range, path::Path, sync::Arc};
+use std::{
+    fs::File,
+    ops::{Range, RangeInclusive},
+    path::Path,
+    sync::Arc,
+};
 
 use ark_bn254::Fr;
 use ark_ff::{Field, PrimeField};
@@ -11,7 +16,8 @@ use crate::{
     Error, Result,
     circom::{Cursor, field_header, number_from_bytes, scalar_from_bytes, scalar_to_bytes},
     error::{ensure, malformed},
-    pinned::{Block, Fingerprints, Pinned},
+    held_as,
+    pinned::{Block, Blocks, Fingerprints, Pinned},
 };
 
 const VERSION: u32 = 2;
@@ -37,9 +43,12 @@ impl Witness {
 
     /// Like [`Self::open`], for a file that may be rewritten. [`Self::get`] and [`Self::reader`] give
     /// a value only as it was when the `fingerprints` were made.
-    pub fn open_pinned(path: impl AsRef<Path>, fingerprints: Fingerprints) -> Result<Self> {
+    pub fn open_pinned(
+        path: impl AsRef<Path>,
+        fingerprints: impl Into<Arc<Fingerprints>>,
+    ) -> Result<Self> {
         let file = Bytes::from_owner(map_file(&File::open(path)?)?);
-        let pinned = Some(Pinned::new(file.clone(), fingerprints).into());
+        let pinned = Some(Pinned::new(file.clone(), fingerprints.into()).into());
         Ok(Self { pinned, ..Self::from_bytes(file)? })
     }
 
@@ -149,16 +158,38 @@ impl Witness {
     ) -> impl FnMut(u32) -> Result<Fr> {
         let mut last = Block::NONE;
         move |address| {
-            let missing = || malformed!("the witness has no value {address}");
-            let changed = || malformed!("the witness has changed at or near value {address}");
-            let word = self.words().get(address as usize).ok_or_else(missing)?;
+            let word = self.words().get(address as usize).ok_or_else(|| missing(address))?;
             let at = Self::file_bytes(address) as usize;
             let value = match &self.pinned {
-                Some(pinned) => decode(&pinned.word(at, &mut last).ok_or_else(changed)?),
+                Some(pinned) => {
+                    decode(&pinned.word(at, &mut last).ok_or_else(|| changed(address))?)
+                }
                 None => decode(word),
             };
             value.ok_or_else(|| Self::unreduced(address))
         }
+    }
+
+    /// Appends up to 32 values as they are [held](held_as). It is quicker than a reader.
+    pub(crate) fn append_held(
+        &self,
+        addresses: RangeInclusive<u32>,
+        out: &mut Vec<Fr>,
+    ) -> Result<()> {
+        let (start, last) = addresses.clone().into_inner();
+        let words = self.words().get(start as usize..=last as usize);
+        let mut words = words.ok_or_else(|| missing(start.max(self.available())))?;
+        let mut blocks = Blocks::EMPTY;
+        if let Some(pinned) = &self.pinned {
+            let at = Self::file_bytes(start) as usize;
+            let copy = pinned.copy(at..at + size_of_val(words), &mut blocks);
+            words = copy.ok_or_else(|| changed(start))?.as_chunks().0;
+        }
+        for (word, address) in words.iter().zip(addresses) {
+            let Some(value) = held_as(word) else { return Err(Self::unreduced(address)) };
+            out.push(value);
+        }
+        Ok(())
     }
 
     /// Whether every value is below the modulus, also those that no gate reads.
@@ -204,6 +235,14 @@ impl Witness {
     pub fn write_to(&self, path: impl AsRef<Path>) -> Result<()> {
         Ok(std::fs::write(path, self.to_bytes())?)
     }
+}
+
+fn missing(address: u32) -> Error {
+    malformed!("the witness has no value {address}")
+}
+
+fn changed(address: u32) -> Error {
+    malformed!("the witness has changed at or near value {address}")
 }
 
 /// All that comes before the values in a file that has `len` of them.

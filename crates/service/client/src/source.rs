@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt, TryStreamExt};
-use shardproof_circuit::{Digest, Fingerprints};
+use shardproof_circuit::Fingerprints;
 use shardproof_slicing::{blocking, raise_file_limit};
 
 use crate::Error;
@@ -31,9 +31,6 @@ pub(crate) struct Source {
     pub path: PathBuf,
     file: Arc<File>,
     was: Metadata,
-    /// That of each piece.
-    digests: Arc<[Digest]>,
-    /// For whoever reads a witness through a mapping.
     pub fingerprints: Arc<Fingerprints>,
     /// Set once a piece has differed. The request that it breaks reports only a broken connection.
     is_spoiled: Arc<AtomicBool>,
@@ -41,43 +38,28 @@ pub(crate) struct Source {
 
 impl Source {
     pub async fn open_all(paths: &[impl AsRef<Path> + Sync]) -> Result<Vec<Self>, Error> {
-        Self::hash_all(paths, |it, piece| Ok((Digest::of(&it.read(piece)?), <_>::default()))).await
-    }
-
-    /// The same for files that may also be read through a mapping.
-    pub async fn open_witnesses(paths: &[impl AsRef<Path> + Sync]) -> Result<Vec<Self>, Error> {
-        let hash =
-            |it: &Self, piece| it.read(piece).map(|it| (Digest::of(&it), Fingerprints::of(&it)));
-        Self::hash_all(paths, hash).await
-    }
-
-    async fn hash_all(
-        paths: &[impl AsRef<Path> + Sync],
-        hash: Work<(Digest, Fingerprints)>,
-    ) -> Result<Vec<Self>, Error> {
         // Each stays open, and a batch may have more than the usual limit of 1,024.
         if paths.len() > FEW_FILES {
             raise_file_limit();
         }
         let all: Vec<_> =
             paths.iter().map(|path| Self::open(path.as_ref())).collect::<Result<_, _>>()?;
-        let hashed = Vec::from_iter(all.into_iter().map(|source| source.hashed(hash)));
+        let hashed = Vec::from_iter(all.into_iter().map(Self::hashed));
         stream::iter(hashed).buffered(FILES_AT_ONCE).try_collect().await
     }
 
-    async fn hashed(self, hash: Work<(Digest, Fingerprints)>) -> Result<Self, Error> {
-        let (digests, pieces): (Vec<_>, Vec<_>) =
-            self.map(self.bytes(), hash).try_collect().await?;
-        let fingerprints = pieces.into_iter().fold(Fingerprints::default(), Fingerprints::then);
-        Ok(Self { digests: digests.into(), fingerprints: fingerprints.into(), ..self })
+    async fn hashed(self) -> Result<Self, Error> {
+        let pieces = self.map(self.bytes(), |it, piece| Ok(Fingerprints::of(&it.read(piece)?)));
+        let add = async |all: Fingerprints, next| Ok(all.then(next));
+        let fingerprints = pieces.try_fold(Fingerprints::default(), add).await?.into();
+        Ok(Self { fingerprints, ..self })
     }
 
     fn open(path: &Path) -> Result<Self, Error> {
         let open = || {
-            let (file, (digests, fingerprints, is_spoiled)) =
-                (File::open(path)?, Default::default());
+            let (file, (fingerprints, is_spoiled)) = (File::open(path)?, Default::default());
             let (path, was) = (path.into(), file.metadata()?);
-            io::Result::Ok(Self { path, was, file: file.into(), digests, fingerprints, is_spoiled })
+            io::Result::Ok(Self { path, was, file: file.into(), fingerprints, is_spoiled })
         };
         open().map_err(|error| Error::file(path, error))
     }
@@ -93,7 +75,7 @@ impl Source {
     /// A piece as it was when it was hashed.
     fn compared(&self, piece: u64) -> Result<Bytes, Error> {
         let bytes = self.read(piece)?;
-        if Digest::of(&bytes) != self.digests[piece as usize] {
+        if !self.fingerprints.fit(piece * PIECE_BYTES, &bytes) {
             self.is_spoiled.store(true, Relaxed);
             return Err(self.changed());
         }

@@ -65,7 +65,7 @@ impl Client {
         options: SubmitOptions,
     ) -> Result<Submitted, Error> {
         // First, since any call may take minutes, and the tenant may write its next witness meanwhile.
-        let files = Source::open_witnesses(files).await?;
+        let files = Source::open_all(files).await?;
         let key = self.cut_key(circuit).await?;
         let batch = Batch::open(&key, files).await?;
         self.send(circuit, number, key, batch, options).await
