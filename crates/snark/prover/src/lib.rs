@@ -36,6 +36,7 @@ mod local;
 mod localize;
 mod monomials;
 mod multilinear;
+mod needs;
 mod packing;
 mod place;
 mod plan;

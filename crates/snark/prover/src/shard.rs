@@ -2,6 +2,7 @@
 //! does it for every chunk inside a job's latency. `docs/chunks.md` has the format.
 
 use std::collections::HashMap;
+use std::sync::OnceLock;
 
 use shardproof_circuit::{KeptConstraints, Row};
 use shardproof_relation::{Columns, Relation};
@@ -9,6 +10,7 @@ use shardproof_verifier::Fr;
 
 use crate::Refusal;
 use crate::derivation::Derivation;
+use crate::needs::Needs;
 use crate::selectors;
 use crate::words::held_as;
 
@@ -67,6 +69,8 @@ pub struct Shard {
     pub(crate) listing: Vec<u32>,
     /// The rows that have a lookup.
     pub(crate) reading: Vec<u32>,
+    /// The first witness that is sliced works them out for the others.
+    pub(crate) needs: [OnceLock<Needs>; 3],
 }
 
 impl Shard {
@@ -88,6 +92,7 @@ impl Shard {
             wired: Vec::new(),
             listing: Vec::new(),
             reading: Vec::new(),
+            needs: Default::default(),
         }
     }
 

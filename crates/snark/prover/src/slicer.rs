@@ -12,10 +12,13 @@ use rayon::prelude::*;
 use shardproof_circuit::{Cell, Constraint, Error, Failure, KeptConstraints, Witness};
 use shardproof_verifier::Fr;
 
-use crate::derivation::{Step, run};
+use crate::derivation::run;
+use crate::needs::Needs;
 use crate::packing::Slice;
 use crate::reads::{Reads, Tally};
 use crate::{Shard, gates, words};
+
+const CONVERTED_AT_ONCE: usize = 256;
 
 /// Why a witness has no slice, or no proof.
 #[derive(Debug, thiserror::Error)]
@@ -32,8 +35,7 @@ pub enum SliceError {
 /// `carried` must have absorbed the earlier chunks and, if there are lookups, this one.
 pub fn slice(shard: &Shard, witness: &Witness, carried: &Carried) -> Result<Vec<u8>, SliceError> {
     let (values, broken) = if KeptConstraints::go_with(&shard.relation) {
-        let (sent, divisions) = (shard.given.iter(), shard.derivation.division_rows());
-        let values = carried.some_values(shard, witness, sent.map(|&at| at as usize), divisions)?;
+        let values = carried.values(shard, witness, Needs::to_send(shard))?;
         (values, first_broken_kept(shard, witness)?.map(|(_, failure)| failure))
     } else {
         let values = carried.all_values(shard, witness)?;
@@ -144,6 +146,7 @@ pub struct Carried {
 }
 
 /// What one chunk leaves for later ones.
+#[derive(Default)]
 pub struct Left {
     variables: Vec<(u32, Fr)>,
     tally: Tally,
@@ -183,37 +186,16 @@ impl Carried {
     /// It computes only the rows that a carried value or a lookup depends on.
     fn left_after(&self, shard: &Shard, witness: &Witness) -> Result<Left, Error> {
         if shard.reading.is_empty() && shard.first_beyond_witness() == shard.variables.len() {
-            return Ok(Left { variables: Vec::new(), tally: Tally::default() });
+            return Ok(Left::default());
         }
-        let (leaving, reading) = (leaving(shard), shard.reading.iter().copied());
-        let values = self.some_values(shard, witness, leaving.iter().copied(), reading)?;
-        let variables = leaving.into_iter().map(|at| (shard.variables[at].address, values[at]));
-        Ok(Left { variables: variables.collect(), tally: Tally::of(shard, &values) })
-    }
-
-    /// The variables at these positions and on these rows, and what they depend on. The others are zero.
-    fn some_values(
-        &self,
-        shard: &Shard,
-        witness: &Witness,
-        positions: impl Iterator<Item = usize>,
-        rows: impl Iterator<Item = u32>,
-    ) -> Result<Vec<Fr>, Error> {
-        let mut needed = vec![false; shard.variables.len()];
-        let need = |needed: &mut [bool], row| {
-            shard.cells(row).iter().for_each(|&at| needed[at as usize] = true)
-        };
-        positions.for_each(|position| needed[position] = true);
-        rows.for_each(|row| need(&mut needed, row as usize));
-        let mut steps = Vec::new();
-        for &step in shard.definitions.steps.iter().rev() {
-            if shard.definitions.outputs(shard, step).any(|position| needed[position]) {
-                need(&mut needed, step.row as usize);
-                steps.push(step);
-            }
+        let needs = Needs::to_leave(shard);
+        if needs.ends.is_empty() && shard.reading.is_empty() {
+            return Ok(Left::default());
         }
-        steps.reverse();
-        self.values(shard, witness, |position| needed[position], &steps)
+        let values = self.values(shard, witness, needs)?;
+        let left = |&at: &u32| (shard.variables[at as usize].address, values[at as usize]);
+        let variables = needs.ends.iter().map(left).collect();
+        Ok(Left { variables, tally: Tally::of(shard, &values) })
     }
 
     /// The part that one chunk reads, so that it can be sliced while later ones are absorbed.
@@ -231,51 +213,37 @@ impl Carried {
     }
 
     pub(crate) fn all_values(&self, shard: &Shard, witness: &Witness) -> Result<Vec<Fr>, Error> {
-        self.values(shard, witness, |_| true, &shard.definitions.steps)
+        self.values(shard, witness, Needs::to_check(shard))
     }
 
-    /// The shard's variables: those `wanted` from the witness and the earlier chunks, and those that
-    /// `steps` define. The others are zero.
-    fn values(
-        &self,
-        shard: &Shard,
-        witness: &Witness,
-        wanted: impl Fn(usize) -> bool,
-        steps: &[Step],
-    ) -> Result<Vec<Fr>, Error> {
+    /// The shard's variables that are needed. The others are zero.
+    fn values(&self, shard: &Shard, witness: &Witness, needs: &Needs) -> Result<Vec<Fr>, Error> {
         witness.check_len(shard.context.witness_len)?;
         let mut values = vec![Fr::ZERO; shard.variables.len()];
         let beyond = shard.first_beyond_witness();
         let mut read = witness.reader(words::held_as);
-        for position in (1..beyond).filter(|&position| wanted(position)) {
-            values[position] = read(shard.variables[position].address)?;
+        let Needs { positions, steps, used, .. } = needs;
+        let (own, sums) =
+            positions.split_at(positions.partition_point(|&at| (at as usize) < beyond));
+        let mut words = [Fr::ZERO; CONVERTED_AT_ONCE];
+        for own in own.chunks(CONVERTED_AT_ONCE) {
+            for (word, &at) in words.iter_mut().zip(own) {
+                *word = read(shard.variables[at as usize].address)?;
+            }
+            words::convert(&mut words[..own.len()]);
+            words.iter().zip(own).for_each(|(&word, &at)| values[at as usize] = word);
         }
-        words::convert(&mut values[..beyond]);
-        for position in
-            (beyond..values.len()).filter(|&at| wanted(at) && !is_defined_here(shard, at))
-        {
+        let sums = sums.iter().map(|&at| at as usize);
+        for position in sums.filter(|&at| !is_defined_here(shard, at)) {
             let address = shard.variables[position].address;
             let undefined =
                 || Error::Malformed(format!("no earlier chunk defines variable {address}"));
             values[position] = *self.variables.get(&address).ok_or_else(undefined)?;
         }
-        run::derive(shard, &shard.definitions, steps, &mut values, &[])
+        run::define(shard, steps, used, &mut values)
             .ok_or_else(|| Error::Malformed("the shard defines a variable by a division".into()))?;
         Ok(values)
     }
-}
-
-/// The variables that the chunk defines for later ones: their multiplicities do not cancel in it.
-fn leaving(shard: &Shard) -> Vec<usize> {
-    let mut balance = vec![0i64; shard.variables.len()];
-    for (row, mults) in shard.mults.chunks(shard.columns.wired).enumerate() {
-        shard
-            .cells(row)
-            .iter()
-            .zip(mults)
-            .for_each(|(&at, &mult)| balance[at as usize] += i64::from(mult));
-    }
-    (0..balance.len()).filter(|&at| balance[at] < 0 && is_defined_here(shard, at)).collect()
 }
 
 /// Whether the variable is beyond the .wtns file, and has its very first cell in this chunk.

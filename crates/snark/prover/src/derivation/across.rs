@@ -45,7 +45,7 @@ impl<'a> Across<'a> {
             let kind = alike[shard.kinds[step.row as usize] as usize];
             of_step.push(*numbers.entry((kind, step.method)).or_insert_with(|| {
                 let used = used(kind);
-                let program = solver.program_using(derivation.method(step), |column| used[column]);
+                let program = solver.program(derivation.method(step), |column| used[column]);
                 programs.push((program, (0..used.len()).filter(|&column| used[column]).collect()));
                 programs.len() - 1
             }));

@@ -127,12 +127,8 @@ impl<'a> Solver<'a> {
 
     /// From a row's fixed columns and cells to the new value of each cell of a direct method, or to
     /// the numerator and the denominator of a division. The method must be one that [can run](Self::can_run).
-    pub fn program(&self, method: &Method) -> Program {
-        self.program_using(method, |_| true)
-    }
-
-    /// The same for rows on which the fixed columns are zero, but for those that are `used`.
-    pub fn program_using(&self, method: &Method, used: impl Fn(usize) -> bool) -> Program {
+    /// It is for rows on which the fixed columns are zero, but for those that are `used`.
+    pub fn program(&self, method: &Method, used: impl Fn(usize) -> bool) -> Program {
         let graph = Graph::default();
         let (row, values) = graph.row_using(self.relation, used);
         let fraction = |solution| {
