@@ -14,6 +14,8 @@ pub struct Args {
 }
 
 pub fn run(Args { options }: Args, output: Output) -> Result<Outcome> {
+    // Its tenants slice as `submit` does.
+    shardproof_kernels::keep_heaps(std::thread::available_parallelism()?.get() as u32);
     let kept = options.dir.clone();
     let run = async |binary: &_, dir: &_| bench::run(*options, binary, dir).await;
     conclude(&in_folder(kept.as_deref(), run, |report| !report.errors.is_empty())?, output)
