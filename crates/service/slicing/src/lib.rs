@@ -26,6 +26,9 @@ pub use values::{first_unreduced, public_inputs, stand_in_statement};
 const SHARD_BYTES_A_THREAD: u64 = 32 << 20;
 /// A chunk takes a thread for each so many of its witnesses.
 const WITNESSES_A_THREAD: u64 = 4;
+/// So many threads of a small chunk count as one. They are idle while its shard is decoded, and
+/// while earlier chunks finish. See journal/witness-path.md.
+const THREADS_A_CORE: u64 = 4;
 /// The largest chunk that a share's own thread takes. It is memory that each tenant adds.
 const RESERVED_WEIGHT: u64 = 2;
 /// A shard is held as bytes and decoded, with a value for each variable and a slice of those.
@@ -274,11 +277,13 @@ impl Slicer {
         // A share asks only for what its memory needs, or it would lose its reserved thread.
         let spread =
             if self.waiting.is_none() { cuttings.len() as u64 / WITNESSES_A_THREAD } else { 0 };
+        let spread = spread.min(threads.into());
         // Taken in order, or a chunk could hold the thread that the one before it is waiting for.
         let admitted = chunks.then(move |chunk| {
             let weight = (key.chunks[chunk as usize].shard_bytes + more_slices + tally)
                 .div_ceil(SHARD_BYTES_A_THREAD);
-            slicer.clone().take(weight.max(spread)).map(move |permit| (chunk, permit))
+            let counted = if weight == 1 { spread.div_ceil(THREADS_A_CORE) } else { spread };
+            slicer.clone().take(weight.max(counted)).map(move |permit| (chunk, permit))
         });
         let mut latest: Vec<_> = cuttings.iter().map(|_| oneshot::channel().1).collect();
         let started = admitted.map(move |(chunk, permit)| {
@@ -288,7 +293,7 @@ impl Slicer {
             };
             let turns: Vec<_> = cuttings.iter().zip(&mut latest).map(queue_up).collect();
             let (inputs, wanted) = (inputs(chunk), Arc::downgrade(&wanted));
-            let (threads, room) = (permit.0.num_permits(), room.clone());
+            let (threads, room) = (permit.0.num_permits().max(spread as usize), room.clone());
             let work = async move {
                 let (shard, more) = inputs.await.map_err(Stop::Other)?;
                 let slice = move |(cutting, earlier, turn): (Arc<Cutting>, _, _)| {
