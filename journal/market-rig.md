@@ -32,3 +32,19 @@ It does not hide that the copies have one shape. A gain that rests on that must 
 This is not turned on yet. The driver asks `Instruments::cost_of_step` how long to wait after each step. A trial charged 6 µs for each call, which is what a heartbeat costs, and 150 ns for each item that a draft of the new scheduler looked at.
 That gave 43 ms for a clean full-size job on 128 workers. Two of the 25 timed tests then changed: a job with one liar took 8.0 s against its limit of 7.87, and the known issue of a false opening no longer showed.
 We have not separated the charge's effect from the scheduler's, nor fitted the charge to a real leader.
+
+## What the target's run showed
+
+[That run](the-target.md) lost a start, its reports and seven machines to the benchmark itself.
+
+| fault | now |
+|---|---|
+| Each part waited for a quiet fleet, which the others kept busy. | A part does not wait. CPU is divided by the gates proved at the last reading, and errs high. |
+| The start had to be guessed beforehand. | It can be written to a file once all parts are ready. |
+| Witnesses were sized by rows, kept until their proofs, and made whenever they were due. | They are sized by their files, and deleted once acknowledged. A batch waits for room, and is charged for that. |
+| Reports were written at the end, and then merged. | Each part appends to a record, which lists its planned batches first. So a stopped run counts those that it never sent. |
+| All 32 parts listed every worker twice a second, and would have replayed every verdict. | Part 0 meters, and each part replays its own tenants' verdicts. |
+
+As a check, three parts played six tenants in three cells, while a coordinator and then a member of etcd were killed. All 120 proofs verified, and all five verdicts replayed.
+
+The benchmark cannot send inputs in place of witnesses, since its linked copies of a circuit have no calculator.

@@ -164,3 +164,33 @@ One witness of that size was not timed.
 
 A seventh of the CPU decodes the same constraints again for each witness, and sharing that is the next thing to try.
 The first pass over the files, which takes the fingerprints, still ends before slicing begins.
+
+## Sixteen witnesses on eight cores
+
+In [the target's run](the-target.md), slicing and upload took 1.3 s of a median batch, and much more for `sha256`. The busiest tenants' machine would need six of its eight cores.
+
+**The roofline.** A batch of `payments` is 630 MB, with 20 million constraints of about 1.2 products each. Reading it three times at 10 GB/s takes 0.2 core-seconds, and the products about 0.4 with AVX2.
+`sha256` is 1,030 MB, with about 170 million terms on bits: 0.3 and 0.2 core-seconds. These are estimates. We were 8 and 30 times above them.
+
+| found | change | alone |
+|---|---|---|
+| Constraints on bits took field products. | Try each over the integers first. Only an equality counts, and the field decides the rest. | Nothing, because of the next row. |
+| Half of `sha256`'s terms lay before the run's window. Each was read and fingerprinted again, and took the slow path. | Copy wires in pages of 32, when first read. | With the first, third and fourth rows, 8.9 to 4.5 core-seconds for `sha256` and 2.3 to 1.7 for `payments`. Those are the best of three on a busy machine, with AVX2. |
+| Each witness worked out again which variables a shard needs. | Do that once for a shard. | Those functions were 3 to 4% of the profile. The time was within the noise. |
+| Partial sums evaluated the whole gate. | Leave out fixed columns that none of their rows use. | About 40% of deriving, in two profiles of `sha256`. |
+| The first pass took BLAKE3 as well as fingerprints. | Compare pieces by their fingerprints, as slicing does. | 2 to 3% of the profile. |
+| A chunk held four cores while one decoded its shard. | A small chunk's four threads count as one. | See below. |
+
+This is `submit` on eight cores of a quiet EPYC with AVX2, for 16 witnesses and 2^25 gates in chunks of 2^13 rows, until a coordinator on the same machine acknowledged them. Its store was in memory, and its worker was stopped.
+The versions ran in turn, three times, with four batches each time. The slices are the same bytes.
+
+| median, and range | `payments`, s | core-seconds | `sha256`, s | core-seconds |
+|---|---|---|---|---|
+| 321f40f6 | 1.12 (0.94 to 1.29) | 4.9 (4.1 to 5.4) | 3.2 (2.6 to 3.5) | 15.3 (11.9 to 16.5) |
+| All but the last change | 0.67 to 1.25 | 2.7 to 4.6 | 1.42 to 2.01 | 5.6 to 7.9 |
+| Two threads count as one | 0.51 to 0.82 | 2.7 to 4.3 | 1.04 to 1.33 | 6.2 to 7.6 |
+| **Four do** | **0.53** (0.46 to 0.72) | **3.2** (2.8 to 4.4) | **1.07** (0.89 to 1.17) | **7.2** (5.9 to 7.9) |
+
+So `payments` meets 0.6 s in the median and just misses 3 core-seconds. `sha256` misses both. The last row lets a tenant hold four times as many small chunks in memory, which we did not measure. A coordinator's threads are as before.
+
+**What is left** is five and fourteen times the roofline. A quarter to a third is finding each term's value and coefficient, which is the same for all witnesses. A vector with one witness in each lane would share that, and the decoding of the constraints, which is 7 to 10%.
