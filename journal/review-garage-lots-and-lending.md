@@ -3,7 +3,7 @@
 The reviewer wrote none of the code. It looked for lost data, wrong answers, false convictions, escaped liars and a service that stops.
 **It only read the code.** Nothing was compiled or run, so no finding has been reproduced, and the sizes below are estimates. The findings stand as they were found, before any fix.
 
-Findings 1 to 5 have since been fixed. For 3, outsiders fill at most three quarters of the wanted cores. The fixes of 2, 4 and 5 have no test of their own.
+Findings 1 to 5 have since been fixed. For 3, outsiders fill at most three quarters of the wanted cores. The tests of 2 and 4 are `one_bundle_is_filed_however_many_false_lots_a_worker_has_answered` and `a_batch_that_waits_for_its_span_needs_no_worker`. For 5, see [its page](bugs/garage-deletes-a-block-put-again.md).
 So have [6](bugs/false-vote-about-a-lot.md), [7](lots-pay.md) and [the first of the low ones](bugs/other-slices-restart-a-job.md).
 
 It found no wrong answer, and no way to convict an honest worker.

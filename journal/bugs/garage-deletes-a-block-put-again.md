@@ -4,7 +4,18 @@
 
 **Cause.** A PUT sends a block and its reference side by side. A node that has the block acknowledges it and writes nothing. If the block's deletion falls due before the reference is committed, the block goes. All three nodes delete at nearly the same moment. Stock Garage does so too, at 610 s.
 
-**Fix.** In `deploy/garage.patch`:
+**Fix.** In `deploy/garage.patch`, the block's message names its reference. A node takes the block's lock, commits the reference and writes the block side by side, and only then acknowledges.
+A deletion counts the references under that lock, so it comes before both or sees both. No clock takes part, and each node of the quorum has both. Other builds ignore the new field, so nodes can still be upgraded one by one.
+
+A check that succeeded, but had been queued again meanwhile, also kept its count of errors. `garage-node` took that for a missing block. The count is now cleared.
+
+**Tests.** No client can hold back one of a PUT's messages. So the patch adds a small program, `laws`, which starts a node inside itself and forces each order of events. `scripts/install/garage` installs no build that fails it.
+
+**Cost.** No more rounds. The reference still has its own message too, and whichever comes second finds the row there and writes nothing.
+
+## The first fix, which went by the clock
+
+Steps 1 and 2 have been removed.
 
 1. A put that finds the block renews the file's time, and syncs it.
 2. A file that is under a minute old is not deleted, but queued for when it is. Both steps hold the block's lock.
