@@ -7,6 +7,7 @@
 
 mod client;
 mod term;
+mod vigil;
 mod wire;
 
 use std::sync::Arc;
@@ -14,12 +15,13 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use super::{BID, Metadata, Term};
 use crate::{Error, StoreConfig};
 use client::Client;
 use term::{EtcdTerm, Revision};
+use vigil::{Vigil, accepts};
 use wire::{Compare, Op, Txn};
 
 /// One cell's keys.
@@ -73,22 +75,9 @@ impl Claim {
     }
 }
 
-/// What a candidate has seen of the leader's pulse.
-struct Vigil {
-    pulse: i64,
-    still: Duration,
-    looked: Instant,
-}
-
-impl Vigil {
-    /// For how long the pulse was seen to stand still. Time in which we could not look does not
-    /// count: if etcd was electing, the leader could not write either.
-    fn observe(&mut self, pulse: i64) -> Duration {
-        let watched = self.looked.elapsed().min(2 * POLL);
-        let still = if pulse == self.pulse { self.still + watched } else { Duration::ZERO };
-        *self = Self { pulse, still, looked: Instant::now() };
-        still
-    }
+/// The address in a [`Claim::badge`].
+fn advertised(badge: &[u8]) -> Option<String> {
+    Some(String::from_utf8_lossy(badge).split_once(' ')?.1.to_owned())
 }
 
 impl Etcd {
@@ -107,22 +96,28 @@ impl Etcd {
         let seen = self.client.txn(look).await?;
         let pulse = seen.found(1).map_or(0, |pulse| pulse.written_at);
         let deference = *self.deference.borrow();
-        match seen.found(0) {
+        let is_due = match seen.found(0) {
             Some(leader) if leader.value == claim.badge() => {
                 return Ok(Some(leader.written_at as u64));
             }
-            Some(_) if vigil.observe(pulse) < TAKE_OVER_AFTER + deference => sleep(POLL).await,
-            // A vacancy is timed from when it is first seen, and not from the last pulse.
-            None if vigil.observe(!pulse) < deference => sleep(POLL).await,
-            _ => {
-                let when = vec![Compare::written_at(&self.keys.pulse, pulse)];
-                let then = vec![
-                    Op::put(&self.keys.leader, claim.badge()),
-                    Op::put(&self.keys.fence, claim.fence(0)),
-                    Op::put(&self.keys.pulse, Vec::new()),
-                ];
-                self.client.txn(Txn { when, then, ..Txn::default() }).await?;
+            Some(leader) => {
+                let (still, url) =
+                    (vigil.observe(pulse), advertised(&leader.value).unwrap_or_default());
+                still >= vigil.patience(leader.written_at, accepts(&url)).await + deference
             }
+            // A vacancy is timed from when it is first seen, and not from the last pulse.
+            None => vigil.observe(!pulse) >= deference,
+        };
+        if is_due {
+            let when = vec![Compare::written_at(&self.keys.pulse, pulse)];
+            let then = vec![
+                Op::put(&self.keys.leader, claim.badge()),
+                Op::put(&self.keys.fence, claim.fence(0)),
+                Op::put(&self.keys.pulse, Vec::new()),
+            ];
+            self.client.txn(Txn { when, then, ..Txn::default() }).await?;
+        } else {
+            sleep(POLL).await;
         }
         Ok(None)
     }
@@ -132,7 +127,7 @@ impl Etcd {
 impl Metadata for Etcd {
     async fn lead(&self, advertise: &str) -> Result<Arc<dyn Term>, Error> {
         let claim = Claim { nonce: rand::random(), advertise: advertise.to_owned() };
-        let mut vigil = Vigil { pulse: 0, still: Duration::ZERO, looked: Instant::now() };
+        let mut vigil = Vigil::new();
         let mut has_made_room = false;
         loop {
             match self.campaign(&claim, &mut vigil).await {
@@ -199,7 +194,6 @@ impl Metadata for Etcd {
             .client
             .txn(Txn { then: vec![Op::get(&self.keys.leader)], ..Txn::default() })
             .await?;
-        let badge = seen.found(0).map(|leader| String::from_utf8_lossy(&leader.value));
-        Ok(badge.and_then(|badge| Some(badge.split_once(' ')?.1.to_owned())))
+        Ok(seen.found(0).and_then(|leader| advertised(&leader.value)))
     }
 }
