@@ -32,7 +32,7 @@ impl Cells {
             sleep(PERIOD).await;
             periods += 1;
             let nodes = self.nodes();
-            if nodes.len() == 1 || !nodes[0].metadata.has_standbys() {
+            if !nodes[0].metadata.has_standbys() {
                 continue;
             }
             let led = Vec::from_iter(nodes.iter().filter(|node| node.leader().is_ok()));
@@ -44,14 +44,10 @@ impl Cells {
             // A coordinator that leads nothing is known to nobody, and may always be there.
             let rank = (lighter + usize::from(!led.is_empty())) as u32;
             for node in &nodes {
-                let rank = if node.has_made_way() {
-                    MOST_DEFERENCES + 1
-                } else {
-                    rank.min(MOST_DEFERENCES)
-                };
-                node.metadata.defer(DEFERENCE * rank);
+                let has_made_way = nodes.len() > 1 && node.has_made_way();
+                node.metadata.defer(deference(rank, has_made_way, !node.could_lead_at_once()));
             }
-            if periods % PERIODS_A_BID != 0 {
+            if nodes.len() == 1 || periods % PERIODS_A_BID != 0 {
                 continue;
             }
             let heaviest = others.into_values().max_by_key(Vec::len).unwrap_or_default();
@@ -65,6 +61,13 @@ impl Cells {
             take_a_bid(&led, &mut bids).await;
         }
     }
+}
+
+/// How much longer a candidate waits. One that has just started leads no cell, but it `is_cold`: its
+/// term would begin with a hearing, in which the cell serves nobody for three more seconds.
+fn deference(rank: u32, has_made_way: bool, is_cold: bool) -> Duration {
+    let rank = rank.min(MOST_DEFERENCES) + if is_cold { MOST_DEFERENCES } else { 0 };
+    DEFERENCE * if has_made_way { rank.max(MOST_DEFERENCES) + 1 } else { rank }
 }
 
 /// Hands over one of the cells that are `led` here, if it has a fair bid that is not among those `known`.
@@ -81,4 +84,16 @@ async fn take_a_bid(led: &[&Node], known: &mut BTreeMap<u32, Vec<u8>>) {
         known.insert(node.cell(), bid);
     }
     chosen.into_iter().for_each(|node| node.hand_over());
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_restarted_coordinator_comes_after_a_loaded_standby_and_before_an_unfit_one() {
+        let restarted = deference(0, false, true);
+        assert!(deference(2, false, false) < restarted && restarted < deference(0, true, false));
+        assert!(restarted < deference(1, false, true), "a whole restart still spreads the cells");
+    }
 }
