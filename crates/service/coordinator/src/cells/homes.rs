@@ -10,19 +10,18 @@ use rand::SeedableRng;
 use rand::seq::{IteratorRandom, SliceRandom};
 use rand_chacha::ChaCha12Rng;
 use shardproof_protocol::Address;
-use shardproof_protocol::api::{ApiError, Overview, WorkerState, WorkerStatus};
+use shardproof_protocol::api::{ApiError, WorkerState};
 use shardproof_scheduler::Spare;
 use tokio::time::Instant;
 
 use super::demand::{Demand, Gauge};
 use super::plan::{Muster, Need, Plan, plan};
+use super::progress::{Progress, Reading};
 use super::travel::Travel;
 use crate::{Leader, step_down::Vitals};
 
 /// A new leader's workers have joined by then, and a starved cell has tried the last that it was fed.
 const SETTLING: Duration = Duration::from_secs(2);
-/// Jobs that ask for nothing new for so long may have only workers that will never answer.
-const STALL: Duration = Duration::from_secs(10);
 
 /// One term's part in that.
 pub(super) struct Homes {
@@ -36,10 +35,7 @@ pub(super) struct Homes {
     /// Proven workers who are the last to go, however they look. They were drawn at random, and
     /// whoever comes later cannot take their places.
     kept: BTreeSet<Address>,
-    /// The count of first requests, and when it last grew or there was nothing to ask.
-    progress: (u64, Instant),
-    /// The count of ended runs when this cell last had no worker.
-    turn_began: u64,
+    progress: Progress,
 }
 
 impl Homes {
@@ -55,8 +51,7 @@ impl Homes {
             gauge: Gauge::after(former),
             travel: Travel::default(),
             kept: BTreeSet::new(),
-            progress: (0, now),
-            turn_began: 0,
+            progress: Progress::new(),
         }
     }
 
@@ -80,14 +75,23 @@ impl Homes {
         workers.retain(|it| it.connected);
         self.travel.follow(&workers, &spares, &musters);
         let is_deserted = workers.is_empty();
-        workers.retain(|it| it.state == WorkerState::Ready && !self.travel.is_sent(it.address));
+        workers.retain(|it| !self.travel.is_sent(it.address));
+        let here = BTreeSet::from_iter(workers.iter().map(|it| it.address));
+        workers.retain(|it| it.state == WorkerState::Ready);
         let ready = BTreeSet::from_iter(workers.iter().map(|it| it.address));
         spares.retain(|it| ready.contains(&it.address));
 
         let since_last = std::mem::replace(&mut self.looked_at, Instant::now()).elapsed();
         let demand = self.gauge.read(&outlook, since_last);
-        // The overview also counts batches that only wait for a span, and need no worker.
-        let (need, had_a_turn) = self.need(demand.tenants > 0, &all, &workers);
+        let (need, had_a_turn) = self.progress.read(Reading {
+            // The overview also counts batches that only wait for a span, and need no worker.
+            has_jobs: demand.tenants > 0,
+            asked: all.requests - all.hedges,
+            ended: all.proofs + all.failures,
+            owe_nothing: workers.iter().all(|it| it.outstanding == 0),
+            here,
+            ready,
+        });
         let can_spare = |it: &Muster| it.workers > u32::from(it.need != Need::Idle);
         let is_shunned =
             need != Need::Idle && is_deserted && musters.iter().flatten().any(can_spare);
@@ -106,25 +110,6 @@ impl Homes {
                 .await?;
         }
         Ok(self.muster(&spares, need, demand))
-    }
-
-    /// With it comes whether the cell's workers have had their turn at its jobs.
-    fn need(&mut self, has_jobs: bool, all: &Overview, workers: &[WorkerStatus]) -> (Need, bool) {
-        let (asked, ended) = (all.requests - all.hedges, all.proofs + all.failures);
-        if !has_jobs || asked > self.progress.0 {
-            self.progress = (asked, Instant::now());
-        }
-        if workers.is_empty() {
-            self.turn_began = ended;
-        }
-        let is_stalled = self.progress.1.elapsed() > STALL;
-        let need = match has_jobs {
-            true if workers.is_empty() || is_stalled => Need::Starved,
-            true => Need::Busy,
-            false => Need::Idle,
-        };
-        let is_stuck = is_stalled && workers.iter().all(|it| it.outstanding == 0);
-        (need, ended > self.turn_began || is_stuck)
     }
 
     fn muster(&self, spares: &[Spare], need: Need, demand: Demand) -> Muster {

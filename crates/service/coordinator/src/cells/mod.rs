@@ -10,6 +10,7 @@ mod founding;
 mod homes;
 mod liaison;
 mod plan;
+mod progress;
 mod shares;
 mod site;
 mod spreading;

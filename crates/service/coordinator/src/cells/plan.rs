@@ -98,14 +98,22 @@ pub(super) fn plan(own: usize, musters: &[Option<Muster>], had_a_turn: bool) -> 
                 count => share(at) - f64::from(count),
             };
             let can_lend = |&at: &usize| left[at] > 1 && movable[at] > least(at);
-            let rich = (0..led.len()).filter(can_lend).max_by(|&a, &b| over(a).total_cmp(&over(b)));
-            let poor = (0..led.len()).max_by(|&a, &b| short(a).total_cmp(&short(b)));
-            let Some((rich, poor)) = rich.zip(poor).filter(|&(rich, poor)| {
-                let slack = LEAST_DIFFERENCE + TOLERANCE * share(rich).min(share(poor));
-                short(poor) > 0.0 && over(rich) + short(poor) > slack
-            }) else {
-                break;
+            // An idle cell proves no stranger, and would send a starved cell's workers straight back.
+            let spares_for_idle = |at: usize| match led[at].need {
+                Need::Idle => true,
+                Need::Busy => kind == 1,
+                Need::Starved => false,
             };
+            let pair = |may_be_idle: bool| {
+                let has_jobs = |at: usize| led[at].need != Need::Idle;
+                let takers = (0..led.len()).filter(|&at| may_be_idle || has_jobs(at));
+                let poor = takers.max_by(|&a, &b| short(a).total_cmp(&short(b)))?;
+                let givers = (0..led.len()).filter(|&at| has_jobs(poor) || spares_for_idle(at));
+                let rich = givers.filter(can_lend).max_by(|&a, &b| over(a).total_cmp(&over(b)))?;
+                let slack = LEAST_DIFFERENCE + TOLERANCE * share(rich).min(share(poor));
+                (short(poor) > 0.0 && over(rich) + short(poor) > slack).then_some((rich, poor))
+            };
+            let Some((rich, poor)) = pair(true).or_else(|| pair(false)) else { break };
             (counts[rich], movable[rich]) = (counts[rich] - 1, movable[rich] - 1);
             (counts[poor], left[rich]) = (counts[poor] + 1, left[rich] - 1);
             plan.lent[kind].extend((rich == us).then_some(cells[poor]));
@@ -186,6 +194,14 @@ mod tests {
         assert_eq!(plan(1, &musters, true).lent[1], [0]);
         let musters = [muster(9, 2, Busy, 0.01), muster(0, 2, Busy, 1e6)];
         assert_eq!(plan(0, &musters, true).lent[1], [1]);
+    }
+
+    #[test]
+    fn an_idle_cell_gets_no_stranger_of_a_busy_one_and_nobody_of_a_starved_one() {
+        let lent = |own, last| plan(0, &[own, muster(0, 0, Idle, 0.0), last], true).lent;
+        assert_eq!(lent(muster(6, 4, Busy, 0.0), None), [vec![], vec![1, 1]]);
+        assert!(lent(muster(6, 4, Starved, 0.0), None).concat().is_empty());
+        assert_eq!(lent(muster(7, 0, Busy, 0.0), muster(1, 0, Busy, 0.0))[0], [2, 2]);
     }
 
     #[test]
