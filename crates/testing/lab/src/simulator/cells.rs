@@ -137,3 +137,86 @@ impl World {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use shardproof_coordinator::records::key;
+    use shardproof_prover::Scheme;
+
+    use super::super::calls::{Batch, Call};
+    use super::super::{Stage, Weather, fleet::Role, guarded, model::Hardware, tenants::Client};
+    use super::*;
+    use crate::{checker::history::Witness, rogue::Behaviour};
+
+    /// Plays a calm world in which three tenants send a batch each, and checks its record.
+    /// Returns when it ended.
+    fn play(cells: u32, script: impl FnOnce(&mut World) -> Result<()> + Send) -> Time {
+        let stage = Stage::new(Scheme::Pst).unwrap().with_cells(cells);
+        let ended = guarded(|| {
+            let mut world = World::new(&stage, 0)?;
+            (world.weather, world.policy, world.between.at_start) =
+                (Weather::calm(), <_>::default(), cells);
+            world.policy.limits.upload_expiry = 10;
+            let batch = |tenant| Batch { tenant, number: 0, statement: 0, witness: Witness::Good };
+            let client = |tenant| Client::new(batch(tenant), Call::Register);
+            world.clients = ["north", "south", "east"].map(client).into();
+            world.start_coordinators()?;
+            world.after(0, World::market_reads);
+            // By then every cell is there to take a tenant.
+            (0..3).for_each(|client| world.at(5 * SECOND, move |it| it.tenant_acts(client)));
+            script(&mut world)?;
+            world.finish()?;
+            Ok(world.now)
+        });
+        ended.unwrap()
+    }
+
+    #[test]
+    fn a_convict_whose_verdict_another_cell_has_archived_is_banned_with_cause() {
+        play(2, |world| {
+            let liar = Role { behaviours: vec![Behaviour::Malformed], returns: true };
+            for number in 0..8 {
+                world.rent(Hardware::of(0), liar.clone());
+                world.confine(number, 0, Time::MAX);
+            }
+            let has_archived = |world: &World| {
+                let Written { convicts, intact, .. } = &world.cells[0].written;
+                convicts.first().is_some_and(|&first| !intact.contains_key(&key::verdict(0, first)))
+            };
+            let page = shardproof_coordinator::records::VERDICTS_A_PAGE as usize;
+            // Each replay answers a request, so the liars need one tenant after another.
+            while world.cells[0].written.convicts.len() < page {
+                ensure!(world.now < 300 * SECOND, "too few are convicted");
+                let next = world.now + SECOND;
+                world.run_until(|world| world.now > next)?;
+                let is_here = |it: &&Client| world.holders(it.batch.tenant).any(|cell| cell == 0);
+                if let Some(last) = world.clients.iter().rfind(is_here).filter(|it| it.done) {
+                    let batch = Batch { tenant: format!("t{next}").leak(), ..last.batch };
+                    world.clients.push(Client::new(batch, Call::Register));
+                    world.tenant_acts(world.clients.len() - 1)?;
+                }
+            }
+            (0..8).for_each(|number| world.switch_off(number));
+            (0..4).for_each(|_| world.rent(Hardware::of(0), Role::default()));
+            world.run_until(|world| has_archived(world) || world.now > 400 * SECOND)?;
+            ensure!(has_archived(world), "no verdict was archived");
+            let read_by = world.now + 20 * SECOND;
+            world.run_until(|world| world.now > read_by)
+        });
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue")]
+    fn a_lone_worker_that_holds_its_answers_back_serves_three_cells_as_soon_as_one() {
+        let [one, three] = [1, 3].map(|cells| {
+            play(cells, |world| {
+                let behaviours = vec![Behaviour::Wait(Duration::from_secs(5))];
+                world.rent(Hardware::of(0), Role { behaviours, returns: false });
+                Ok(())
+            })
+        });
+        assert!(2 * three < 3 * one, "known issue: it took {three} µs against {one}");
+    }
+}

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, bail, ensure};
 use rand::RngExt;
-use shardproof_coordinator::{Leader, records::key};
+use shardproof_coordinator::Leader;
 use shardproof_protocol::Address;
 use shardproof_protocol::api::{
     ApiError, ErrorCode, JobState, NumberedReceipt, PublishedProof, WorkerState,
@@ -21,11 +21,25 @@ use crate::rogue;
 
 /// How long the service may take to finish and clean up once the faults have stopped.
 const PATIENCE: Time = 300 * SECOND;
+/// A seed that is past that has failed. It runs on for so long, to tell a slow end from none, and
+/// so that its record is checked too.
+const OVERTIME: Time = 1500 * SECOND;
 const PAGE: usize = 1000;
 const OPERATOR: &str = "";
 
+/// The failure of a seed that took too long, and did nothing else wrong.
+#[derive(Debug)]
+pub struct Late(Time);
+
+impl std::fmt::Display for Late {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "it ended {} s too late, though every promise held", self.0.div_ceil(SECOND))
+    }
+}
+
 #[derive(Default)]
 pub struct History {
+    late: Option<Late>,
     /// With their cells. A tenant's calls belong to the cell that turns out to be its home.
     entries: Vec<(usize, Entry)>,
     pub failures: Failures,
@@ -220,7 +234,8 @@ impl World {
         self.at(self.weather.until, move |world| world.look_for_the_end(limit));
         self.run_until(|world| world.cells.iter().all(|cell| cell.feeds.is_closed))?;
         let logs = self.fleet.log.take();
-        (0..self.cells.len()).try_for_each(|cell| self.check(cell, &logs))
+        (0..self.cells.len()).try_for_each(|cell| self.check(cell, &logs))?;
+        self.history.late.take().map_or(Ok(()), |late| bail!(late))
     }
 
     /// Within each cell, every promise must hold as if it were the only one.
@@ -228,10 +243,7 @@ impl World {
         let tenants = self.clients.iter().map(|client| client.batch.tenant);
         let tenants = Vec::from_iter(tenants.filter(|tenant| self.home(tenant) == cell));
         let mut record = std::mem::take(&mut self.cells[cell].feeds.record);
-        let convicts = |cell: usize| {
-            let verdicts = self.cells[cell].written.intact.keys();
-            BTreeSet::from_iter(verdicts.filter_map(|it| Some(key::parse_verdict(it)?.1)))
-        };
+        let convicts = |cell: usize| BTreeSet::from_iter(self.cells[cell].written.convicts.clone());
         let foreign =
             &BTreeSet::from_iter((0..self.cells.len()).flat_map(convicts)) - &convicts(cell);
         let mut end = Time::MAX;
@@ -289,8 +301,9 @@ impl World {
         let waiting: Vec<_> = self.clients.iter().filter(|client| !client.done).collect();
         let litter =
             (0..self.cells.len()).map(|cell| self.litter(cell)).collect::<Result<Vec<_>>>()?;
+        self.history.late = (self.now > limit).then(|| Late(self.now - limit));
         ensure!(
-            self.now <= limit,
+            self.now <= limit + OVERTIME,
             "no end in sight. Waiting: {waiting:?}. Not collected: {litter:?}. \
              If there is neither, a last read is refused, or a feed lacks what was recorded"
         );

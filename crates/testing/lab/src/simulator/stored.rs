@@ -16,7 +16,7 @@ use shardproof_coordinator::records::{
 use shardproof_coordinator::sources;
 use shardproof_coordinator::{Workshop, evidence, keys};
 use shardproof_protocol::api::Pack;
-use shardproof_protocol::{Id, Identity, Request};
+use shardproof_protocol::{Address, Id, Identity, Request};
 use shardproof_prover::{Outline, Schedule};
 use shardproof_store::{Blobs, Envelope};
 
@@ -60,6 +60,8 @@ pub struct Written {
     pub journals: BTreeMap<Id, Journal>,
     /// The blob store as it was when each verdict became durable, but for damage.
     pub verdicts: Vec<Arc<InMemory>>,
+    /// Whom each names. Their records leave for the archive.
+    pub convicts: Vec<Address>,
     pub receipts: BTreeSet<String>,
     /// The records as they would be now with no damage.
     pub intact: BTreeMap<String, Vec<u8>>,
@@ -115,6 +117,7 @@ impl World {
                 let blobs = objects.fork();
                 damage.undo(&blobs)?;
                 written.verdicts.push(blobs.into());
+                written.convicts.push(key::parse_verdict(key).context("no verdict's key")?.1);
             }
             ["job", tenant, _] => {
                 let running = |value: &[u8]| {
@@ -149,7 +152,7 @@ impl World {
     /// A restore has dropped the commits that no mark held, and their numbers are free again.
     pub(super) fn forget_what_was_never_marked(&mut self, cell: usize) -> Result<()> {
         let Cell { written, metadata, .. } = &mut self.cells[cell];
-        let Written { intact, receipts, verdicts, journals } = written;
+        let Written { intact, receipts, verdicts, convicts, journals } = written;
         intact.clear();
         for (key, value) in &metadata.records {
             let value = Envelope::open(key, value).context("a record is not sealed")?.value;
@@ -170,6 +173,7 @@ impl World {
         let feed = intact.get(&key::receipt_count()).map(|feed| decode::<FeedHead>(feed));
         receipts.split_off(&key::receipt(feed.transpose()?.unwrap_or_default().count));
         verdicts.truncate(intact.keys().filter(|key| key.starts_with("verdict/")).count());
+        convicts.truncate(verdicts.len());
         Ok(())
     }
 

@@ -58,7 +58,7 @@ impl World {
         }
     }
 
-    fn tenant_acts(&mut self, client: usize) -> Result<()> {
+    pub(super) fn tenant_acts(&mut self, client: usize) -> Result<()> {
         let Client { fickle, done, ref next, .. } = self.clients[client];
         let call = match next {
             Call::Poll if fickle && !done && !self.is_calm() && self.rng.random_bool(0.2) => {

@@ -2,7 +2,7 @@ use anyhow::Result;
 use serde_json::json;
 use shardproof::output::{Outcome, Output};
 use shardproof::progress;
-use shardproof_lab::simulator::{Stage, simulate_on};
+use shardproof_lab::simulator::{Stage, sweep};
 use shardproof_prover::Scheme;
 
 /// Run the coordinator and workers in virtual time under seeded faults, and check every promise.
@@ -22,15 +22,25 @@ pub struct Args {
     /// The cells that the service has, or grows to while it runs.
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..=8))]
     cells: u32,
+    /// Go on after a seed has failed, and list all that did.
+    #[arg(long)]
+    keep_going: bool,
 }
 
-pub fn run(Args { seeds, first, scheme, stacked, cells }: Args, output: Output) -> Result<Outcome> {
-    let bar = progress::bar("seeds", seeds);
-    let stage = if stacked { Stage::stacked() } else { Stage::new(scheme) }?;
-    match simulate_on(&stage.with_cells(cells), first..first.saturating_add(seeds), || bar.inc(1)) {
-        Ok(tally) => {
+pub fn run(args: Args, output: Output) -> Result<Outcome> {
+    let Args { seeds, first, scheme, stacked, cells, keep_going } = args;
+    let (bar, (failed, failures)) = (progress::bar("seeds", seeds), std::sync::mpsc::channel());
+    let stage = if stacked { Stage::stacked() } else { Stage::new(scheme) }?.with_cells(cells);
+    let tally = sweep(&stage, first..first.saturating_add(seeds), |outcome| {
+        bar.inc(1);
+        let outcome = outcome.inspect_err(|error| drop(failed.send(format!("{error:#}"))));
+        if keep_going { Ok(outcome.unwrap_or_default()) } else { outcome }
+    });
+    let broken = Vec::from_iter(failures.try_iter()).join("\n");
+    match tally {
+        Ok(tally) if broken.is_empty() => {
             output.yes(json!(tally), format!("{seeds} seeds kept every promise: {tally:?}"))
         }
-        Err(error) => output.no(json!({ "broken": format!("{error:#}") }), format!("{error:#}")),
+        _ => output.no(json!({ "broken": broken }), broken),
     }
 }
