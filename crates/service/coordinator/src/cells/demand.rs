@@ -8,8 +8,9 @@ use shardproof_scheduler::{Outlook, SECOND};
 /// The load is the work that has arrived over about so many seconds, and the habit likewise.
 const LATELY_S: f64 = 4.0;
 const USUALLY_S: f64 = 300.0;
-/// Beside its load, a cell asks for the cores that would clear its queue in so many seconds.
-const CLEARING_S: f64 = 10.0;
+/// Beside its load, a cell asks for the cores that would clear its queue in so many seconds. The
+/// queue includes running jobs, so with fewer, every cell of a full fleet wants more than there is.
+const CLEARING_S: f64 = 30.0;
 /// A job gains nothing from more cores than would do its work in so many seconds.
 const QUICKEST_S: f64 = 0.2;
 
