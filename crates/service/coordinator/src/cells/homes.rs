@@ -92,7 +92,11 @@ impl Homes {
             here,
             ready,
         });
-        let can_spare = |it: &Muster| it.workers > u32::from(it.need != Need::Idle);
+        // All of a small cell's workers may be invited here at every look, and never come.
+        let can_spare = |it: &Muster| {
+            it.workers > u32::from(it.need != Need::Idle)
+                || it.passes.iter().any(|it| it.to as usize == self.own && !it.has_left)
+        };
         let is_shunned =
             need != Need::Idle && is_deserted && musters.iter().flatten().any(can_spare);
         vitals.is_shunned.store(is_shunned, Relaxed);

@@ -208,6 +208,22 @@ mod tests {
     }
 
     #[test]
+    fn a_leader_makes_way_if_the_only_workers_are_invited_again_and_again_in_vain() {
+        play(2, |world| {
+            for number in 0..2 {
+                world.rent(Hardware::of(0), Role::default());
+                world.confine(number, 0, 60 * SECOND);
+            }
+            // Cell 0 is idle by then, and keeps neither.
+            world.run_until(|world| world.now > 20 * SECOND)?;
+            let terms = world.tally.terms;
+            world.run_until(|world| world.now > 59 * SECOND)?;
+            ensure!(world.tally.terms > terms, "the leader of cell 1 has stayed");
+            Ok(())
+        });
+    }
+
+    #[test]
     #[should_panic(expected = "known issue")]
     fn a_lone_worker_that_holds_its_answers_back_serves_three_cells_as_soon_as_one() {
         let [one, three] = [1, 3].map(|cells| {
