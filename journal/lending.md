@@ -70,6 +70,20 @@ An earlier build had each part taken out by hand.
 With `--workers 48 --chunks 8 --phase-s 25 --load 0.5 --trouble hog,crowd`, no other tenant's job took over 17 s.
 `campaign run --cells 3 --log-gates 10` had 101 moves of a worker and 52 verdicts, and broke no promise.
 
+## At full load
+
+The queue includes the jobs that are running. Cleared in 10 s, it made even a cold cell want far more than its load, and fairness then gave it that. These had `--workers 64 --chunks 8 --load 1.0 --phase-s 40`, and one seed each.
+
+| the queue is cleared in | followed in | the second hot cell's workers after 15 s | busy | slowest job |
+|---|---:|---:|---:|---:|
+| 10 s | 13 s and never | 19 | 78 and 85% | 39.3 s |
+| **30 s** | 11 s and never | 32 | 80 and 87% | 33.3 s |
+| 40 s | 11 s and never | 28 | 77 and 87% | 35.9 s |
+| 100 s | 13 and 37 s | 21 | 79 and 87% | 33.3 s |
+
+We chose 30 s, though the gain in use is within the noise. The cold cells' slowest job rose from 14 s to 22. At `--workers 48 --load 0.7 --phase-s 25`, 10 s followed in 5 and 7 s, and 40 s in 7 and 8.
+**The second move is still not followed within 15 s,** for which the cell needs 41 workers. At full load the first cell's backlog never clears by itself, so workers could follow sooner only by leaving those older jobs to wait.
+
 ## On real processes
 
 [The commands](../docs/cells.md#figures) ran on 32 cores of a Zen 3, with the stores in memory and `--yardstick-runs 0`. In each run that ended, every proof verified and nobody was convicted.
@@ -84,7 +98,7 @@ The runs of 04d9da7b shared one rented machine for 821 s, in which its cores wai
 | seed 2 | 2.87 and 0.70 s | 2.89 and 0.46 s |
 | seed 3 | 2.92 and 0.64 s | 3.28 and 0.79 s |
 
-The aim of 1 s for the others is met. That of 5 s is met for a freeze, and **missed in two kills of four.** A kill costs either about 2.9 s or twice that, as it did [before lending](cells.md#measurements). We did not trace it.
+The aim of 1 s for the others is met. That of 5 s is met for a freeze, and **missed in two kills of four.** A kill costs either about 2.9 s or twice that, as it did [before lending](cells.md#measurements). It is [traced since](faults-at-peak.md).
 
 **The load moves.** Each cell's workers were read from `/v1/workers?cell=N` about once a second, and the workers' CPU from the operating system.
 
