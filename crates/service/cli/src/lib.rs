@@ -10,6 +10,7 @@ mod feed;
 mod files;
 mod layout;
 mod logging;
+mod noir;
 mod options;
 pub mod output;
 pub mod progress;

@@ -4,12 +4,13 @@ use anyhow::{Context, Result};
 use serde_json::json;
 
 use crate::layout::{self, LayoutOptions};
+use crate::noir;
 use crate::output::{Outcome, Output};
 
 /// Convert a .r1cs file to one of our circuit files. `keygen` and `register` do that themselves.
 #[derive(clap::Args)]
 pub struct Args {
-    /// A .r1cs file from circom.
+    /// A .r1cs file from circom, or a compiled Noir program.
     #[arg(long)]
     circuit: PathBuf,
     #[command(flatten)]
@@ -19,7 +20,8 @@ pub struct Args {
     out: PathBuf,
 }
 
-pub fn run(args: Args, output: Output) -> Result<Outcome> {
+pub fn run(mut args: Args, output: Output) -> Result<Outcome> {
+    let _lowered = noir::lower(&mut args.circuit)?;
     let circuit = layout::convert(&args.circuit, args.layout.choice())?;
     circuit.write_to(&args.out).with_context(|| format!("cannot write {}", args.out.display()))?;
     let gates = circuit.gates();

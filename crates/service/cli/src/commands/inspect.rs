@@ -12,20 +12,21 @@ use shardproof_verifier::{
 
 use crate::costs::{deployment, layout_name};
 use crate::layout::{self, LayoutOptions};
+use crate::noir;
 use crate::output::{Outcome, Output};
 use crate::size;
 
 /// Say what a circuit will cost, before any setup or key exists.
 #[derive(clap::Args)]
 pub struct Args {
-    /// A .r1cs file from circom, or one of our circuit files.
+    /// A .r1cs file from circom, a compiled Noir program, or one of our circuit files.
     #[arg(long)]
     circuit: PathBuf,
     #[command(flatten)]
     layout: LayoutOptions,
-    /// A .wtns file like those that will be proved. Without one, every value is taken to be of full
+    /// A witness like those that will be proved. Without one, every value is taken to be of full
     /// size, which overstates the CPU and the upload of a circuit that has bits.
-    #[arg(long)]
+    #[arg(long, alias = "input")]
     witness: Option<PathBuf>,
     /// Rows a chunk, a power of two. Smaller chunks take somewhat more CPU and upload.
     #[arg(long, default_value = "2^16", value_parser = size::parse::<u64>)]
@@ -69,12 +70,20 @@ struct Costs {
     parts_to_deploy_first: usize,
 }
 
-pub fn run(args: Args, output: Output) -> Result<Outcome> {
+pub fn run(mut args: Args, output: Output) -> Result<Outcome> {
     ensure!(args.chunk_size.is_power_of_two(), "--chunk-size must be a power of two");
     let open = |path: &PathBuf| {
         Witness::open(path).with_context(|| format!("cannot read {}", path.display()))
     };
-    let sample = args.witness.as_ref().map(open).transpose()?;
+    let sample = if args.witness.is_some() && noir::is_program(&args.circuit) {
+        match noir::witnesses(&args.circuit, args.witness.as_slice(), Ok)? {
+            Ok(mut only) => only.pop(),
+            Err(rejected) => return rejected.report(output),
+        }
+    } else {
+        args.witness.as_ref().map(open).transpose()?
+    };
+    let _lowered = noir::lower(&mut args.circuit)?;
     let circuit = layout::open(&args.circuit, args.layout.choice_under(args.scheme))?;
     let chosen = Costs::of(&circuit, sample.as_ref(), &args)?;
     let mut other_layouts = Vec::new();

@@ -7,6 +7,7 @@ use shardproof_prover::{Keys, Setup, log_rows};
 
 use crate::costs::describe_gas;
 use crate::layout::{self, LayoutOptions};
+use crate::noir;
 use crate::output::{Outcome, Output};
 use crate::progress;
 use crate::provenance::{Provenance, key_digest};
@@ -17,7 +18,7 @@ pub struct Args {
     /// A setup at least as large as the circuit, and best --witnesses times that.
     #[arg(long)]
     srs: PathBuf,
-    /// A .r1cs file from circom, or a generated circuit.
+    /// A .r1cs file from circom, a compiled Noir program, or a generated circuit.
     #[arg(long)]
     circuit: PathBuf,
     #[command(flatten)]
@@ -27,9 +28,10 @@ pub struct Args {
     out: PathBuf,
 }
 
-pub fn run(args: Args, output: Output) -> Result<Outcome> {
+pub fn run(mut args: Args, output: Output) -> Result<Outcome> {
     let unreadable = |path: &PathBuf| format!("cannot read {}", path.display());
     let setup = Setup::open(&args.srs).with_context(|| unreadable(&args.srs))?;
+    let _lowered = noir::lower(&mut args.circuit)?;
     // A repeated command must find its own keys, though they are from before there was a cheaper
     // layout, or more than one slot.
     let earlier = Keys::open(&args.out).ok().map(|keys| keys.verifying);

@@ -10,7 +10,7 @@ use shardproof_verifier::format_public;
 use crate::output::{Outcome, Output};
 use crate::service::default_cache;
 use crate::symbols::SymbolsOption;
-use crate::{files, progress, size};
+use crate::{files, noir, progress, size};
 
 /// Small enough for every thread to hold a chunk, and large enough for an MSM to be efficient.
 const DEFAULT_LOG_CHUNK: u8 = 16;
@@ -25,12 +25,16 @@ pub struct Args {
     #[arg(long, required_unless_present = "input")]
     witness: Vec<PathBuf>,
     /// In place of --witness: circom's input.json, or a folder of such files.
-    #[arg(long, conflicts_with = "witness", requires = "calculator", num_args = 1..)]
+    #[arg(long, conflicts_with = "witness", requires = "maker", num_args = 1..)]
     input: Vec<PathBuf>,
     /// Makes a witness of each --input: the .wasm file of `circom --wasm`, the program of
     /// `circom --c`, or a graph for circom-witnesscalc.
-    #[arg(long, requires = "input")]
+    #[arg(long, requires = "input", group = "maker")]
     calculator: Option<PathBuf>,
+    /// The .json file of `nargo compile`. Each --witness is then a .gz file of `nargo execute`, and
+    /// each --input a Prover.toml.
+    #[arg(long, group = "maker")]
+    program: Option<PathBuf>,
     /// Where compiled calculators are kept [default: ~/.cache/shardproof].
     #[arg(long, env = "SHARDPROOF_CACHE")]
     cache: Option<PathBuf>,
@@ -63,7 +67,14 @@ pub fn run(mut args: Args, output: Output) -> Result<Outcome> {
         let checked = Witness::open(path).and_then(|it| it.check_values().and(Ok(it)));
         checked.with_context(|| format!("cannot read {}", path.display()))
     };
-    let witnesses = if let Some(calculator) = &args.calculator {
+    let witnesses = if let Some(program) = &args.program {
+        args.witness.append(&mut args.input);
+        keys.layout(args.witness.len())?;
+        match noir::witnesses(program, &args.witness, Ok)? {
+            Ok(witnesses) => witnesses,
+            Err(rejected) => return rejected.report(output),
+        }
+    } else if let Some(calculator) = &args.calculator {
         let inputs: Vec<_>;
         (args.witness, inputs) = Input::read(&args.input)?.into_iter().unzip();
         keys.layout(inputs.len())?;

@@ -10,7 +10,7 @@ use crate::costs::describe_gas;
 use crate::layout::{self, LayoutOptions};
 use crate::output::{Outcome, Output};
 use crate::provenance::Provenance;
-use crate::{files, progress, service::Service, size};
+use crate::{files, noir, progress, service::Service, size};
 
 /// The most that `--witnesses` could be when it only chose a layout.
 const MAX_HINT: u16 = 64;
@@ -18,7 +18,7 @@ const MAX_HINT: u16 = 64;
 /// Register a circuit with a service, wait for its keys, fetch its shards, and print its id.
 #[derive(clap::Args)]
 pub struct Args {
-    /// A .r1cs file or a generated circuit.
+    /// A .r1cs file, a compiled Noir program or a generated circuit.
     #[arg(long)]
     circuit: PathBuf,
     /// Gates a chunk, a power of two. Each size has its own id, and all have one verifying key
@@ -57,9 +57,10 @@ pub struct Args {
     service: Service,
 }
 
-pub fn run(args: Args, output: Output) -> Result<Outcome> {
+pub fn run(mut args: Args, output: Output) -> Result<Outcome> {
     // Keys can take minutes, so a wrong file is refused first.
     args.calculator.as_deref().map(files::read_calculator).transpose()?;
+    let _lowered = noir::lower(&mut args.circuit)?;
     let (info, key) = args.service.call(async |client| {
         let (converted, witnesses) =
             to_send(&client, &args.circuit, &args.layout, args.scheme).await?;

@@ -1,0 +1,256 @@
+//! For each opcode, the constraints accept what Noir's solver accepts, and a forger finds nothing else.
+//! `SHARDPROOF_ROUNDS=50` runs so many times as many programs.
+
+mod drawn;
+mod forger;
+mod refusals;
+
+use std::io::Cursor;
+
+use acvm::FieldElement;
+use acvm::acir::{circuit, native_types::Witness};
+use ark_bn254::Fr;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use shardproof_circuit::{Circuit, Digest, R1csLayout};
+
+use self::drawn::{Draft, Kind, PARAMETERS};
+use self::forger::Constraints;
+use crate::gadgets::memory::{Access, Memory};
+use crate::gadgets::network;
+use crate::system::{Sum, System};
+use crate::{Error, Program, Result, lowering::Function};
+
+const SMALL: [Kind; 6] = [
+    Draft::arithmetic,
+    Draft::range,
+    Draft::logic,
+    Draft::small_memory,
+    Draft::curve_sum,
+    Draft::poseidon2,
+];
+
+fn program(functions: Vec<Function>) -> Result<Program> {
+    let acir = circuit::Program { functions, unconstrained_functions: Vec::new() };
+    Program::new(acir, Default::default(), Default::default())
+}
+
+fn r1cs(program: &Program) -> Vec<u8> {
+    let mut file = Cursor::new(Vec::new());
+    program.write_r1cs(&mut file).unwrap();
+    file.into_inner()
+}
+
+fn values(witness: &shardproof_circuit::Witness) -> Vec<Fr> {
+    (0..witness.declared_len()).map(|at| witness.get(at).unwrap()).collect()
+}
+
+struct Case {
+    program: Program,
+    file: Vec<u8>,
+    constraints: Constraints,
+    /// Ours, from the solver's values, or from the parameters alone if it rejects them.
+    witness: shardproof_circuit::Witness,
+    is_accepted: bool,
+    rng: ChaCha8Rng,
+}
+
+impl Case {
+    fn draw(seed: u64, kinds: &[Kind], count: usize) -> Self {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let (functions, parameters) = drawn::program(&mut rng, kinds, count);
+        let program = program(functions).unwrap();
+        let parameters = Vec::from_iter(parameters.into_iter().map(FieldElement::from_repr));
+        let calls = program.run(parameters.clone());
+        assert!(matches!(calls, Ok(_) | Err(Error::Failed(_))), "seed {seed}: {calls:?}");
+        let (file, is_accepted) = (r1cs(&program), calls.is_ok());
+        let alone = std::collections::BTreeMap::from_iter((0..).map(Witness).zip(parameters));
+        let witness = program.assign(&calls.unwrap_or(vec![alone.into()])).unwrap();
+        Self { constraints: Constraints::read(&file), program, file, witness, is_accepted, rng }
+    }
+
+    /// Whether the forger proves a statement that the solver rejects.
+    fn is_forged(&mut self, tries: u32) -> bool {
+        let (honest, fixed) = (values(&self.witness), PARAMETERS as usize + 1);
+        let public = crate::lowering::public_inputs(&self.program.acir.functions[0]).count();
+        // The first try departs nowhere, and counts the free wires. The others take a few of them.
+        let mut free = 4;
+        (0..tries).any(|attempt| {
+            let departs = &mut |rng: &mut ChaCha8Rng| {
+                free += u32::from(attempt == 0);
+                attempt > 0 && rng.random_ratio(1 + attempt % 4, free)
+            };
+            self.constraints.forge(&honest, fixed, &mut self.rng, departs).is_some_and(|forged| {
+                let statement = forged[1..=public].iter().copied().map(FieldElement::from_repr);
+                self.program.run(statement.collect()).is_err()
+            })
+        })
+    }
+}
+
+/// Gives how many of the programs the solver rejects.
+fn agree(programs: u64, tries: u32, kinds: &[Kind], count: usize) -> u64 {
+    let rounds = std::env::var("SHARDPROOF_ROUNDS").map_or(1, |it| it.parse().unwrap());
+    let mut rejected = 0;
+    for seed in 0..programs * rounds {
+        let mut case = Case::draw(seed, kinds, count);
+        assert_eq!(case.constraints.hold(&values(&case.witness)), case.is_accepted, "seed {seed}");
+        let layout = R1csLayout::ALL[3 - seed as usize % 4];
+        let failure =
+            Circuit::from_r1cs_in(&case.file, layout).unwrap().first_failure(&case.witness);
+        assert_eq!(failure.unwrap().is_none(), case.is_accepted, "seed {seed}");
+        assert!(!case.is_forged(tries), "seed {seed}: {}", case.program.acir);
+        rejected += u64::from(!case.is_accepted);
+    }
+    assert!(rejected < programs * rounds, "no program was accepted");
+    rejected
+}
+
+#[test]
+fn arithmetic() {
+    assert!(agree(200, 10, &[Draft::arithmetic], 4) > 20);
+}
+
+#[test]
+fn ranges() {
+    assert!(agree(200, 10, &[Draft::range], 3) > 20);
+}
+
+#[test]
+fn and_and_xor() {
+    assert!(agree(200, 10, &[Draft::logic, Draft::logic, Draft::range], 3) > 20);
+}
+
+#[test]
+fn memory() {
+    assert!(agree(200, 60, &[Draft::small_memory], 2) > 20);
+    assert!(agree(16, 10, &[Draft::large_memory], 1) > 0);
+}
+
+#[test]
+fn poseidon2() {
+    agree(20, 10, &[Draft::poseidon2], 2);
+}
+
+#[test]
+fn sha256() {
+    assert!(agree(8, 2, &[Draft::sha256], 1) > 0);
+}
+
+#[test]
+fn keccak() {
+    assert!(agree(5, 1, &[Draft::keccak], 1) > 0);
+}
+
+#[test]
+fn blake() {
+    let short = [Draft::blake::<2, 0>, Draft::blake::<2, 64>, Draft::blake::<2, 131>];
+    let trees = [Draft::blake::<3, 1024>, Draft::blake::<3, 1025>, Draft::blake::<3, 4200>];
+    for kind in
+        [short, trees, [Draft::blake::<3, 0>, Draft::blake::<3, 3>, Draft::blake::<3, 65>]].concat()
+    {
+        agree(2, 1, &[kind], 1);
+    }
+}
+
+#[test]
+fn sums_of_points() {
+    assert!(agree(400, 40, &[Draft::curve_sum], 1) > 20);
+}
+
+#[test]
+fn multiples_of_points() {
+    assert!(agree(120, 4, &[Draft::curve_products], 1) > 10);
+}
+
+#[test]
+fn mixtures() {
+    assert!(agree(150, 10, &SMALL, 5) > 20);
+}
+
+/// Otherwise the tests above would show little.
+#[test]
+fn the_forger_exploits_a_missing_constraint_of_each_kind() {
+    for (number, kind) in SMALL.into_iter().enumerate() {
+        let is_forged = |seed: &u64| {
+            let mut case = Case::draw(*seed, &[kind], 1);
+            let all = &mut case.constraints.0;
+            all.retain(|sides| sides.iter().any(|side| !side.is_empty()));
+            !all.is_empty() && {
+                all.remove(case.rng.random_range(all.len().saturating_sub(8)..all.len()));
+                case.is_forged(40)
+            }
+        };
+        assert!((0..400).filter(is_forged).nth(2).is_some(), "kind {number}");
+    }
+}
+
+#[test]
+fn the_network_makes_every_order() {
+    let rng = &mut ChaCha8Rng::seed_from_u64(0);
+    for length in (0..40).flat_map(|length| [length; 30]) {
+        let targets = rand::seq::index::sample(rng, length, length).into_vec();
+        let records = targets.iter().map(|&it| [Sum::of((it as u64).into())]).collect();
+        let sorted = network::permute(&mut System::for_values(), records, &targets);
+        assert!(sorted.iter().map(|it| it[0].value()).eq((0..length as u64).map(Fr::from)));
+    }
+}
+
+/// A program sorts only memories that are too large for the forger to try the switches' settings.
+#[test]
+fn no_order_of_a_sorted_memory_excuses_a_wrong_access() {
+    let rng = &mut ChaCha8Rng::seed_from_u64(0);
+    for _ in 0..300 {
+        let initial = Vec::from_iter(0..rng.random_range(1..=2i64));
+        let access = |rng: &mut ChaCha8Rng| {
+            let index = [-1, 0, 0, 0, 0, 1, 1, 2][rng.random_range(0..8)];
+            (rng.random::<bool>(), index, rng.random_range(0..2i64))
+        };
+        let accesses = Vec::from_iter((0..rng.random_range(1..=3)).map(|_| access(rng)));
+        let mut array = initial.clone();
+        let is_right = accesses.iter().all(|&(is_write, index, value): &(bool, i64, i64)| {
+            let element = array.get_mut(index as usize);
+            element.is_some_and(|it| std::mem::replace(it, value) == value || is_write)
+        });
+        let [constraints, witness] =
+            [System::for_constraints(), System::for_values()].map(|mut it| {
+                let mut hint = |value: i64| it.hint(value.into());
+                let initial = initial.iter().map(|&value| hint(value)).collect();
+                let access = |&(is_write, at, value)| Access {
+                    is_write,
+                    index: hint(at),
+                    value: hint(value),
+                };
+                Memory { initial, accesses: accesses.iter().map(access).collect() }
+                    .check_sorted(&mut it);
+                it
+            });
+        let (mut file, honest) = (Cursor::new(Vec::new()), values(&witness.finish_witness()));
+        constraints.finish_r1cs(0, &mut file).unwrap();
+        let (constraints, fixed) =
+            (Constraints::read(file.get_ref()), initial.len() + 2 * accesses.len());
+        assert_eq!(constraints.hold(&honest), is_right, "{initial:?} {accesses:?}");
+        let mut forge = |_| constraints.forge(&honest, fixed + 1, rng, &mut |rng| rng.random());
+        assert!(is_right || (0..400).find_map(&mut forge).is_none(), "{initial:?} {accesses:?}");
+    }
+}
+
+/// A change here would change the verifying key of a program that someone has deployed.
+#[test]
+fn the_constraints_are_frozen() {
+    let large: [Kind; 6] = [
+        Draft::large_memory,
+        Draft::sha256,
+        Draft::keccak,
+        Draft::blake::<2, 3>,
+        Draft::blake::<3, 3>,
+        Draft::curve_products,
+    ];
+    let digest = |seed, kinds: &[Kind], count| {
+        let (functions, _) = drawn::program(&mut ChaCha8Rng::seed_from_u64(seed), kinds, count);
+        Digest::of(&r1cs(&program(functions).unwrap())).0
+    };
+    let small = (0..20).flat_map(|seed| [digest(seed, &SMALL, 8), digest(seed, &large[5..], 1)]);
+    let all = Vec::from_iter(small.chain(large.map(|kind| digest(0, &[kind], 1))));
+    assert_eq!(Digest::of(all.as_flattened()).to_string(), "FROZEN");
+}

@@ -1,0 +1,92 @@
+//! Programs that no compiler makes from a short source, or that none should make.
+
+use acvm::FieldElement;
+use acvm::acir::circuit::opcodes::{
+    AcirFunctionId, BlackBoxFuncCall as Call, BlockId, BlockType, FunctionInput, MemOp,
+};
+use acvm::acir::circuit::{Opcode, PublicInputs};
+use acvm::acir::native_types::{Expression, Witness};
+
+use super::{Constraints, Function, program, r1cs, values};
+
+const X: Witness = Witness(0);
+const INPUT: FunctionInput<FieldElement> = FunctionInput::Witness(X);
+
+#[track_caller]
+fn refuses(opcodes: Vec<Opcode<FieldElement>>, what: &str) {
+    let error =
+        program(vec![Function { opcodes, ..Function::default() }]).err().unwrap().to_string();
+    assert!(error.contains(what) && error.contains("not supported"), "{error}");
+}
+
+#[test]
+fn other_black_boxes_are_refused_by_name() {
+    macro_rules! ecdsa {
+        ($curve:ident) => {
+            Call::$curve {
+                public_key_x: [INPUT; 32].into(),
+                public_key_y: [INPUT; 32].into(),
+                signature: [INPUT; 64].into(),
+                hashed_message: [INPUT; 32].into(),
+                predicate: INPUT,
+                output: X,
+            }
+        };
+    }
+    let ([iv, key], predicate) = ([(); 2].map(|()| [INPUT; 16].into()), INPUT);
+    let (verification_key, proof, public_inputs, proof_type) = Default::default();
+    let recursion = Call::RecursiveAggregation {
+        verification_key,
+        proof,
+        public_inputs,
+        key_hash: INPUT,
+        proof_type,
+        predicate,
+    };
+    for (call, what) in [
+        (ecdsa!(EcdsaSecp256k1), "`ecdsa_secp256k1`"),
+        (ecdsa!(EcdsaSecp256r1), "`ecdsa_secp256r1`"),
+        (Call::AES128Encrypt { inputs: vec![], iv, key, outputs: vec![] }, "`aes128_encrypt`"),
+        (recursion, "`recursive_aggregation`"),
+        (Call::XOR { lhs: INPUT, rhs: INPUT, num_bits: 254, output: X }, "`xor` on whole"),
+        (Call::Poseidon2Permutation { inputs: vec![INPUT; 4], outputs: vec![X] }, "four"),
+        (
+            Call::MultiScalarMul {
+                points: vec![INPUT; 2],
+                scalars: vec![],
+                predicate,
+                outputs: (X, X),
+            },
+            "a scalar for each",
+        ),
+    ] {
+        refuses(vec![Opcode::BlackBoxFuncCall(call)], what);
+    }
+}
+
+#[test]
+fn malformed_memory_and_calls_are_refused() {
+    let block_id = BlockId::new(0);
+    let make = |block_type| Opcode::MemoryInit { block_id, init: vec![X], block_type };
+    refuses(vec![make(BlockType::ReturnData)], "the data bus");
+    refuses(vec![make(BlockType::Memory); 2], "twice");
+    refuses(vec![Opcode::MemoryOp { block_id, op: MemOp::read_at_mem_index(X, X) }], "before");
+    let call = |id, inputs| {
+        let id = AcirFunctionId::new(id);
+        vec![Opcode::Call { id, inputs, outputs: vec![], predicate: Expression::one() }]
+    };
+    refuses(call(1, vec![]), "fits no function");
+    refuses(call(0, vec![X]), "fits no function");
+    refuses(call(0, vec![]), "call themselves");
+}
+
+#[test]
+fn a_public_parameter_that_is_returned_is_stated_twice_alike() {
+    let [public_parameters, return_values] = [(); 2].map(|()| PublicInputs([X].into()));
+    let main = Function { public_parameters, return_values, ..Function::default() };
+    let program = program(vec![main]).unwrap();
+    let witness = program.assign(&program.run(vec![7u32.into()]).unwrap()).unwrap();
+    assert_eq!(values(&witness), [1, 7, 7].map(Into::into));
+    let constraints = Constraints::read(&r1cs(&program));
+    assert!(constraints.hold(&values(&witness)) && !constraints.hold(&[1, 7, 8].map(Into::into)));
+}

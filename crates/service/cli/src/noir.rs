@@ -1,0 +1,78 @@
+//! Noir's files, as the .r1cs and .wtns files that the commands work on.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use rayon::prelude::*;
+use serde_json::json;
+use shardproof_circuit::Witness;
+use shardproof_noir::{Error, Program};
+use tempfile::{NamedTempFile, TempPath};
+
+use crate::output::{Outcome, Output};
+use crate::progress;
+
+fn unreadable(path: &Path) -> String {
+    format!("cannot read {}", path.display())
+}
+
+/// A file that cannot be read is left to whoever opens it next.
+pub fn is_program(path: &Path) -> bool {
+    path.is_file() && Program::is_at(path).unwrap_or(false)
+}
+
+fn open(path: &Path) -> Result<Program> {
+    Program::open(path).with_context(|| unreadable(path))
+}
+
+/// If `circuit` names a Noir program, it then names its constraints, while the result is kept.
+pub fn lower(circuit: &mut PathBuf) -> Result<Option<TempPath>> {
+    if !is_program(circuit) {
+        return Ok(None);
+    }
+    let (program, mut file) = (open(circuit)?, NamedTempFile::with_suffix(".r1cs")?);
+    program.write_r1cs(&mut file).with_context(|| format!("cannot lower {}", circuit.display()))?;
+    *circuit = file.path().into();
+    Ok(Some(file.into_temp_path()))
+}
+
+/// A file of values that its program rejects.
+pub struct Rejected {
+    number: usize,
+    file: PathBuf,
+    reason: String,
+}
+
+impl Rejected {
+    pub fn report(&self, output: Output) -> Result<Outcome> {
+        let Self { number, file, reason } = self;
+        output.no(
+            json!({ "satisfied": false, "witness": number, "reason": reason }),
+            format_args!("the program rejects {}: {reason}", file.display()),
+        )
+    }
+}
+
+/// What `keep` makes of each file's witness, or the first file that is rejected.
+pub fn witnesses<T: Send>(
+    program: &Path,
+    files: &[PathBuf],
+    keep: impl Fn(Witness) -> Result<T> + Sync,
+) -> Result<Result<Vec<T>, Rejected>> {
+    let (program, bar) = (open(program)?, progress::bar("calculating", files.len() as u64));
+    let one = |(number, file): (usize, &PathBuf)| {
+        let witness = program.witness(&std::fs::read(file).with_context(|| unreadable(file))?);
+        bar.inc(1);
+        match witness {
+            Err(Error::Failed(reason)) => Ok(Err(Rejected { number, file: file.clone(), reason })),
+            witness => keep(witness.with_context(|| unreadable(file))?).map(Ok),
+        }
+    };
+    files.par_iter().enumerate().map(one).collect::<Vec<_>>().into_iter().collect()
+}
+
+pub fn written(witness: Witness) -> Result<TempPath> {
+    let path = NamedTempFile::with_suffix(".wtns")?.into_temp_path();
+    witness.write_to(&path).with_context(|| format!("cannot write {}", path.display()))?;
+    Ok(path)
+}
