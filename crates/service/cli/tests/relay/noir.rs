@@ -1,0 +1,57 @@
+//! The rollup of `circuits/noir/`, from its inputs to a contract.
+
+use serde_json::Value;
+use shardproof_lab::cluster::Role;
+use shardproof_lab::operator::check_evidence;
+use tokio::process::Command;
+
+use crate::rig::{Rig, eventually};
+
+/// Runs a tenant's command in the rig's folder, and returns what it prints.
+async fn run(rig: &Rig, status: i32, args: &str) -> String {
+    let service = rig.cluster.tenant("tollgate").unwrap();
+    let mut command = Command::new(env!("CARGO_BIN_EXE_shardproof"));
+    command.args(args.split(' ')).args(["--url", &service.urls.join(",")]);
+    command.arg(format!("--token={}", service.token)).env("SHARDPROOF_CACHE", rig.path("cache"));
+    let output = command.current_dir(rig.path("")).output().await.unwrap();
+    assert_eq!(output.status.code(), Some(status), "{args}: {output:?}");
+    String::from_utf8(output.stdout).unwrap().trim().into()
+}
+
+#[tokio::test]
+async fn a_noir_rollup_reaches_its_contract_past_a_liar() {
+    let mut rig = Rig::start_without_workers(1 << 14).await;
+    rig.example("../circuits/noir/make.mjs", &["rollup", ".", "--size=1", "--batches=3"]);
+    let id = run(&rig, 0, "register --circuit program.json --contract Verifier.sol").await;
+    let submit = format!("submit --circuit {id} --program program.json --batch");
+
+    let inputs = |batch: u64| -> Value {
+        serde_json::from_slice(&std::fs::read(rig.path(&format!("{batch}.json"))).unwrap()).unwrap()
+    };
+    let roots = [0, 1].map(|batch| {
+        (batch, format!("{:0>64}", &inputs(batch + 1)["old_root"].as_str().unwrap()[2..]))
+    });
+    let mut theft = inputs(0);
+    theft["transfers"][0]["amount"] = (1 << 30).into();
+    std::fs::write(rig.path("theft.json"), theft.to_string()).unwrap();
+    let said = run(&rig, 1, &format!("{submit} 0 --input theft.json")).await;
+    assert!(said.contains("the signature is wrong") && said.contains("ledger.nr:"), "{said}");
+
+    // The liar is the only worker until it is named.
+    let operator = rig.cluster.operator().unwrap();
+    rig.cluster.fleet.add(vec![Role::Rogue(vec!["--behave=garbage".into()])]).unwrap();
+    run(&rig, 0, &format!("{submit} 0 --input 0.json")).await;
+    let is_named = async || operator.verdicts(0).await.is_ok_and(|all| !all.is_empty());
+    eventually("the liar is named", is_named).await;
+    rig.cluster.fleet.add(vec![Role::Worker; 2]).unwrap();
+    run(&rig, 0, &format!("{submit} 1 --witness 1.gz --wait")).await;
+    for verdict in operator.verdicts(0).await.unwrap() {
+        assert_eq!(verdict.worker, rig.cluster.fleet.workers()[0].address);
+        check_evidence(&operator, &verdict).await.unwrap();
+    }
+
+    run(&rig, 0, "proof --batch 0 --proof proof --public public.json").await;
+    rig.deploy_files().await;
+    rig.run(0, "--until 2").await;
+    assert_eq!(rig.anvil.accepted().await, roots);
+}
