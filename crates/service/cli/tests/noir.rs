@@ -62,7 +62,10 @@ fn a_program_is_proved_from_its_prover_toml_and_fails_in_noirs_words() {
     let folder = compiled("medley");
     folder.make_keys();
     folder.write_inputs(&[("twice", "\u{feff}return = [125, -6, 99]\r\ntwice")]);
-    assert_eq!(folder.prove("--input Prover.toml"), json!(["3", "5", "7", "15", "125", "250", "99"]));
+    assert_eq!(
+        folder.prove("--input Prover.toml"),
+        json!(["3", "5", "7", "15", "125", "250", "99"])
+    );
     // The call that would fail is not made.
     folder.write_inputs(&[("\"2\"", "0"), ("true", "false")]);
     assert_eq!(folder.prove("--input Prover.toml")[4], "26");
@@ -102,7 +105,9 @@ fn nargos_witnesses_give_the_proof_that_their_inputs_give() {
     let prove = |files| (folder.prove(files), fs::read(folder.path("proof")).unwrap());
     assert_eq!(prove("--witness 0.gz --witness 1.gz"), prove("--input 0.json 1.json"));
 
-    let says = |status, file, parts: &[&str]| folder.says(status, &format!("{PROVE} --witness {file}"), parts);
+    let says = |status, file, parts: &[&str]| {
+        folder.says(status, &format!("{PROVE} --witness {file}"), parts)
+    };
     says(1, "other/0.gz", &["Cannot satisfy constraint", "main.nr:5:"]);
     fs::write(folder.path("cut.gz"), &fs::read(folder.path("0.gz")).unwrap()[..100]).unwrap();
     says(2, "cut.gz", &["cut.gz", "is cut off"]);

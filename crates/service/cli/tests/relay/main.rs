@@ -1,6 +1,7 @@
 //! `shardproof relay` between a real cluster and anvil, or Hardhat.
 
 mod bad_nodes;
+mod noir;
 mod registry;
 mod rig;
 mod signers;

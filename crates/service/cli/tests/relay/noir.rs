@@ -39,7 +39,7 @@ async fn a_noir_rollup_reaches_its_contract_past_a_liar() {
 
     // The liar is the only worker until it is named.
     let operator = rig.cluster.operator().unwrap();
-    rig.cluster.fleet.add(vec![Role::Rogue(vec!["--behave=garbage".into()])]).unwrap();
+    rig.cluster.fleet.add(vec![Role::Rogue(vec!["--behaviour=garbage".into()])]).unwrap();
     run(&rig, 0, &format!("{submit} 0 --input 0.json")).await;
     let is_named = async || operator.verdicts(0).await.is_ok_and(|all| !all.is_empty());
     eventually("the liar is named", is_named).await;

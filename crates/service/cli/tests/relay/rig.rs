@@ -198,20 +198,25 @@ pub struct Rig {
 
 impl Rig {
     pub async fn start() -> Self {
-        Self::start_on(Anvil::start).await
+        Self::start_on(Anvil::start, GATES, 2).await
+    }
+
+    /// With a setup for so many gates.
+    pub async fn start_without_workers(gates: u64) -> Self {
+        Self::start_on(Anvil::start, gates, 0).await
     }
 
     pub async fn start_on_hardhat() -> Self {
-        Self::start_on(Anvil::hardhat).await
+        Self::start_on(Anvil::hardhat, GATES, 2).await
     }
 
-    async fn start_on(node: impl AsyncFn(&Path) -> Anvil) -> Self {
+    async fn start_on(node: impl AsyncFn(&Path) -> Anvil, gates: u64, workers: usize) -> Self {
         let folder = tempfile::tempdir().unwrap();
         let (dir, binary) = (folder.path(), Path::new(BINARY));
-        let setup = OneMachine::new(binary, dir).setup(GATES).unwrap();
+        let setup = OneMachine::new(binary, dir).setup(gates).unwrap();
         let config = ClusterConfig::new(binary, dir, setup, vec!["tollgate".into()]);
         let cluster = Cluster::start(config).await.unwrap();
-        cluster.fleet.add(vec![Role::Worker; 2]).unwrap();
+        cluster.fleet.add(vec![Role::Worker; workers]).unwrap();
         let client = Client::new(cluster.tenant("tollgate").unwrap()).unwrap();
 
         let generator = Generator::new(Kind::Rollup, GATES, 1).unwrap();
@@ -231,6 +236,11 @@ impl Rig {
         fs::write(&file, solidity_verifier(&key.unwrap())).unwrap();
         let public = self.path("public.json");
         fs::write(&public, json!(format_public(&self.roots[0])).to_string()).unwrap();
+        self.deploy_files().await;
+    }
+
+    /// The same for the folder's Verifier.sol, at the old root in its public.json.
+    pub async fn deploy_files(&mut self) {
         let accounts = self.anvil.call("eth_accounts", json!([])).await;
         let mut arguments = vec!["Verifier.sol", "public.json"];
         arguments.extend((1..=3).map(|poster| accounts[poster].as_str().unwrap()));
