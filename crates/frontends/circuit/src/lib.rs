@@ -25,7 +25,7 @@ mod writer;
 pub use block_file::{BlockFile, BlockWriter, Format};
 pub use builder::{Builder, CustomGate, Requirement, Table, Variable};
 pub use checker::{Cell, Constraint, Failure, signed};
-pub use circom::{Conversion, Copies, R1csChoice, R1csLayout, Symbols};
+pub use circom::{Conversion, Copies, R1csChoice, R1csLayout, Symbols, for_each_quintic_row};
 pub use circuit::{Circuit, MAX_GATES};
 pub use digest::{Digest, NotADigest};
 pub use error::{Error, Result};

@@ -8,10 +8,12 @@ use acvm::acir::native_types::Witness;
 use ark_bn254::Fr;
 use ark_ff::Field;
 
+use crate::Form;
 use crate::gadgets::bits::{Bit, MAX_BITS};
 use crate::gadgets::curve::{self, LIMB_BITS, Point};
 use crate::gadgets::word::{Bits, Word};
 use crate::gadgets::{blake, keccak, poseidon2, sha256};
+use crate::lookups::{IN_PLACE, MAX_SPREAD, Table, hashes};
 use crate::lowering::Frame;
 use crate::system::{Sum, System};
 
@@ -19,9 +21,36 @@ type Input = FunctionInput<FieldElement>;
 
 impl Frame<'_> {
     pub fn black_box(&mut self, call: &Call<FieldElement>) {
+        let looks_up = self.system.form == Form::Lookups;
         match call {
             // Every element of the field has so few bits.
             Call::RANGE { num_bits, .. } if *num_bits as usize > MAX_BITS => {}
+            Call::RANGE { input, num_bits } if looks_up && *num_bits > 1 => {
+                let input = self.number(input);
+                self.system.look_up_range(&input, *num_bits as usize);
+            }
+            Call::AND { lhs, rhs, num_bits, output } | Call::XOR { lhs, rhs, num_bits, output }
+                if looks_up && (2..=MAX_SPREAD).contains(&(*num_bits as usize)) =>
+            {
+                let bits = *num_bits as usize;
+                let [a, b] =
+                    [lhs, rhs].map(|it| self.number(it)).map(|it| self.system.spread(&it, bits));
+                let table =
+                    if matches!(call, Call::AND { .. }) { Table::CARRY } else { Table::PARITY };
+                let result = self.system.map(table, &(a + &b), bits, IN_PLACE);
+                self.give(&[*output], &[result], &self.guard.clone());
+            }
+            Call::Sha256Compression { inputs, hash_values, outputs } if looks_up => {
+                let block = inputs.iter().map(|it| self.number(it)).collect();
+                let state = hash_values.map(|it| self.number(&it));
+                let state = hashes::sha256(self.system, block, &state);
+                self.give(&outputs[..], &state, &self.guard.clone());
+            }
+            Call::Keccakf1600 { inputs, outputs } if looks_up => {
+                let lanes = inputs.map(|it| self.number(&it));
+                let lanes = hashes::keccak(self.system, &lanes);
+                self.give(&outputs[..], &lanes, &self.guard.clone());
+            }
             Call::RANGE { input, num_bits } => drop(self.bits(input, *num_bits as usize)),
             Call::AND { lhs, rhs, num_bits, output } => {
                 self.bitwise([lhs, rhs], *num_bits, *output, System::and);
@@ -75,6 +104,14 @@ impl Frame<'_> {
         match *input {
             Input::Constant(constant) => Sum::of(constant.into_repr()),
             Input::Witness(witness) => self.wire(witness),
+        }
+    }
+
+    /// An input whose size will be checked. In a call that is not made, it can be zero.
+    fn number(&mut self, input: &Input) -> Sum {
+        match input {
+            Input::Constant(constant) => &self.guard * constant.into_repr(),
+            Input::Witness(witness) => self.wire(*witness),
         }
     }
 

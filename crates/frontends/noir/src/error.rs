@@ -6,6 +6,9 @@ pub enum Error {
     /// A file could not be read or written.
     #[error(transparent)]
     Io(#[from] std::io::Error),
+    /// Its constraints could not be made into rows.
+    #[error(transparent)]
+    Circuit(#[from] shardproof_circuit::Error),
     /// A file is not what it should be, or the program has something that is not supported.
     #[error("{0}")]
     Malformed(String),

@@ -1,5 +1,6 @@
 //! Lowers a compiled Noir program to a .r1cs file, and its inputs or nargo's witness to a .wtns file.
-//! From there it is treated as a circom circuit is, in any layout. See `docs/noir.md`.
+//! From there it is treated as a circom circuit is, in any layout. A program of much bitwise work gets
+//! rows with lookups instead. See `docs/noir.md`.
 //!
 //! The constraints decide a verifying key, so a program must give the same file in every later version.
 
@@ -8,6 +9,7 @@ mod black_box;
 mod error;
 mod execution;
 mod gadgets;
+mod lookups;
 mod lowering;
 mod source;
 mod support;
@@ -24,7 +26,7 @@ use acvm::{FieldElement, acir::circuit};
 use base64::{Engine, prelude::BASE64_STANDARD};
 use encoding_rs::UTF_8;
 use serde::Deserialize;
-use shardproof_circuit::Witness;
+use shardproof_circuit::{Circuit, Relation, Witness};
 
 pub use crate::error::{Error, Result};
 use crate::{abi::Abi, error::malformed, execution::Values, source::Sources, system::System};
@@ -42,6 +44,22 @@ struct Artifact {
     debug_symbols: String,
     #[serde(default)]
     file_map: HashMap<usize, source::File>,
+}
+
+/// What a program is lowered to. Each has its own witnesses.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Form {
+    /// That of [`Program::write_r1cs`].
+    R1cs,
+    /// That of [`Program::circuit_with_lookups`].
+    Lookups,
+}
+
+impl Form {
+    /// The one that a circuit with this relation came from, if it came from a program.
+    pub fn of(relation: &Relation) -> Self {
+        if *relation == lookups::rows::relation() { Self::Lookups } else { Self::R1cs }
+    }
 }
 
 /// A compiled program that has nothing unsupported.
@@ -82,17 +100,45 @@ impl Program {
     /// Writes its constraints into an empty file. The public inputs are its public parameters, and
     /// then what it returns.
     pub fn write_r1cs(&self, file: impl Write + Seek) -> Result<()> {
-        let (mut file, mut system) = (BufWriter::new(file), System::for_constraints());
-        lowering::lower(&self.acir.functions, &[], &mut system, &mut file)?;
-        let public = lowering::public_inputs(&self.acir.functions[0]).count();
-        Ok(system.finish_r1cs(public as u32, &mut file)?)
+        self.lower(Form::R1cs, file).map(drop)
     }
 
-    /// A witness of those constraints, from the content of a file: the .gz file of `nargo execute`,
+    /// Quintic rows, among others that check ranges, AND, XOR, SHA-256 and Keccak by lookups.
+    pub fn circuit_with_lookups(&self) -> Result<Circuit> {
+        let file = tempfile::tempfile()?;
+        let (wires, rows) = self.lower(Form::Lookups, &file)?;
+        Ok(rows.join(&file, self.public_inputs(), wires)?)
+    }
+
+    /// The one whose CPU times gas is likely to be less.
+    pub fn cheaper_form(&self) -> Form {
+        if lookups::estimate::lookups_pay(&self.acir.functions) {
+            Form::Lookups
+        } else {
+            Form::R1cs
+        }
+    }
+
+    fn public_inputs(&self) -> u32 {
+        lowering::public_inputs(&self.acir.functions[0]).count() as u32
+    }
+
+    /// Gives the number of wires, and the rows that are not in the file.
+    fn lower(
+        &self,
+        form: Form,
+        file: impl Write + Seek,
+    ) -> Result<(u32, lookups::rows::LookupRows)> {
+        let (mut file, mut system) = (BufWriter::new(file), System::for_constraints(form));
+        lowering::lower(&self.acir.functions, &[], &mut system, &mut file)?;
+        Ok((system.wires(), system.finish_r1cs(self.public_inputs(), &mut file)?))
+    }
+
+    /// A witness for that form, from the content of a file: the .gz file of `nargo execute`,
     /// a Prover.toml, or the same inputs as JSON.
-    pub fn witness(&self, file: &[u8]) -> Result<Witness> {
+    pub fn witness(&self, file: &[u8], form: Form) -> Result<Witness> {
         if file.starts_with(GZIP_MAGIC) {
-            return self.assign(&self.check(file)?);
+            return self.assign(&self.check(file)?, form);
         }
         let (text, _, is_binary) = UTF_8.decode(file);
         if is_binary || text.contains('\0') {
@@ -106,12 +152,12 @@ impl Program {
             Some(expected) => Err(Error::Failed(format!(
                 "the program returns {results:?}, and `return` says {expected:?}"
             ))),
-            None => self.assign(&calls),
+            None => self.assign(&calls, form),
         }
     }
 
-    fn assign(&self, calls: &[Values]) -> Result<Witness> {
-        let mut system = System::for_values();
+    fn assign(&self, calls: &[Values], form: Form) -> Result<Witness> {
+        let mut system = System::for_values(form);
         lowering::lower(&self.acir.functions, calls, &mut system, &mut io::sink())?;
         Ok(system.finish_witness())
     }

@@ -40,9 +40,9 @@ pub fn lower(
     let mut frame = lowering.frame(system, Sum::ONE);
     for witness in public_inputs(&functions[0]) {
         let public = frame.system.hint(frame.value(witness));
-        let first = frame.wires.entry(witness).or_insert_with(|| public.clone());
-        // It says nothing of a first use, but gives the file bytes that vouch for the wire.
-        frame.system.require_equal(first, &public);
+        if let Some(earlier) = frame.wires.insert(witness, public.clone()) {
+            frame.system.require_equal(&earlier, &public);
+        }
     }
     lowering.function(&functions[0], &mut frame)
 }

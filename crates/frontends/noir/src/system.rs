@@ -3,12 +3,14 @@
 //! A program is lowered once for its constraints, and again for each witness. Both must number the
 //! wires alike, so no caller may branch on a value, unless it is a [constant](Sum::as_constant).
 
-use std::io::{self, Seek, Write};
+use std::io::{self, Read, Seek, Write};
 use std::ops::{Add, Mul, Neg, Sub};
 
 use ark_bn254::Fr;
 use ark_ff::{AdditiveGroup, BigInt, Field, PrimeField};
 use shardproof_circuit::Witness;
+
+use crate::{Form, lookups::rows::LookupRows};
 
 /// A linear combination of wires, and its value.
 #[derive(Clone, Debug)]
@@ -16,7 +18,8 @@ pub struct Sum {
     /// Empty when only the witness is being made.
     terms: Vec<(u32, Fr)>,
     constant: Fr,
-    is_constant: bool,
+    /// No fewer than `terms` has when the constraints are being made.
+    most_terms: usize,
     value: Fr,
 }
 
@@ -25,7 +28,7 @@ impl Sum {
     pub const ONE: Self = Self::of(Fr::ONE);
 
     pub const fn of(constant: Fr) -> Self {
-        Self { terms: Vec::new(), constant, is_constant: true, value: constant }
+        Self { terms: Vec::new(), constant, most_terms: 0, value: constant }
     }
 
     pub fn value(&self) -> Fr {
@@ -33,7 +36,20 @@ impl Sum {
     }
 
     pub fn as_constant(&self) -> Option<Fr> {
-        self.is_constant.then_some(self.constant)
+        (self.most_terms == 0).then_some(self.constant)
+    }
+
+    pub fn most_terms(&self) -> usize {
+        self.most_terms
+    }
+
+    /// Its terms, with the wires rising and no coefficient zero. The constant is that of wire 0.
+    pub fn into_terms(mut self) -> Vec<(u32, Fr)> {
+        self.terms.push((0, self.constant));
+        self.terms.sort_by_key(|term| term.0);
+        let merged = self.terms.chunk_by(|a, b| a.0 == b.0);
+        let merged = merged.map(|same| (same[0].0, same.iter().map(|it| it.1).sum::<Fr>()));
+        merged.filter(|term| term.1 != Fr::ZERO).collect()
     }
 }
 
@@ -44,7 +60,7 @@ impl Add<&Sum> for Sum {
         self.terms.extend(&other.terms);
         self.constant += other.constant;
         self.value += other.value;
-        self.is_constant &= other.is_constant;
+        self.most_terms += other.most_terms;
         self
     }
 }
@@ -96,6 +112,8 @@ impl std::iter::Sum for Sum {
 
 /// Keeps either the constraints, as a .r1cs file has them, or the values, as a .wtns file does.
 pub struct System {
+    pub form: Form,
+    lookups: LookupRows,
     keeps_constraints: bool,
     bytes: Vec<u8>,
     wires: u32,
@@ -103,14 +121,30 @@ pub struct System {
 }
 
 impl System {
-    pub fn for_constraints() -> Self {
-        Self { keeps_constraints: true, bytes: header(0, 0, 0, 0), wires: 1, constraints: 0 }
+    pub fn for_constraints(form: Form) -> Self {
+        Self {
+            form,
+            lookups: LookupRows::default(),
+            keeps_constraints: true,
+            bytes: header(0, 0, 0, 0),
+            wires: 1,
+            constraints: 0,
+        }
     }
 
-    pub fn for_values() -> Self {
+    pub fn for_values(form: Form) -> Self {
         let mut bytes = Witness::header(0);
         put(&mut bytes, BigInt::one());
-        Self { keeps_constraints: false, bytes, wires: 1, constraints: 0 }
+        Self { keeps_constraints: false, bytes, ..Self::for_constraints(form) }
+    }
+
+    pub fn wires(&self) -> u32 {
+        self.wires
+    }
+
+    /// None for a witness.
+    pub fn lookup_rows(&mut self) -> Option<&mut LookupRows> {
+        self.keeps_constraints.then_some(&mut self.lookups)
     }
 
     /// The wires or the constraints so far, whichever are more.
@@ -128,15 +162,20 @@ impl System {
     }
 
     /// The sum of these `terms`, which the caller knows to have this `value`.
-    pub fn sum(&self, value: Fr, terms: impl IntoIterator<Item = (u32, Fr)>) -> Sum {
+    pub fn sum(
+        &self,
+        value: Fr,
+        most_terms: usize,
+        terms: impl IntoIterator<Item = (u32, Fr)>,
+    ) -> Sum {
         let terms = if self.keeps_constraints { Vec::from_iter(terms) } else { Vec::new() };
-        Sum { terms, constant: Fr::ZERO, is_constant: false, value }
+        Sum { terms, constant: Fr::ZERO, most_terms, value }
     }
 
     /// A new wire, in which a forger may put anything.
     pub fn hint(&mut self, value: Fr) -> Sum {
         let wire = self.wire(value.into_bigint());
-        self.sum(value, [(wire, Fr::ONE)])
+        self.sum(value, 1, [(wire, Fr::ONE)])
     }
 
     /// Requires `a·b = c` of what `sides` gives, which is not called for a witness.
@@ -145,12 +184,7 @@ impl System {
             return;
         }
         self.constraints += 1;
-        for Sum { mut terms, constant, .. } in sides(self) {
-            terms.push((0, constant));
-            terms.sort_by_key(|term| term.0);
-            let merged = terms.chunk_by(|a, b| a.0 == b.0);
-            let merged = merged.map(|same| (same[0].0, same.iter().map(|it| it.1).sum::<Fr>()));
-            let merged = Vec::from_iter(merged.filter(|term| term.1 != Fr::ZERO));
+        for merged in sides(self).map(Sum::into_terms) {
             self.bytes.extend((merged.len() as u32).to_le_bytes());
             for (wire, coefficient) in merged {
                 self.bytes.extend(wire.to_le_bytes());
@@ -199,7 +233,7 @@ impl System {
 
     /// The same value in one term.
     pub fn name(&mut self, sum: Sum) -> Sum {
-        if sum.is_constant {
+        if sum.most_terms == 0 {
             return sum;
         }
         let name = self.hint(sum.value);
@@ -234,14 +268,23 @@ impl System {
         Ok(())
     }
 
-    /// Ends the .r1cs file. The first wires that were made are the `public` ones.
-    pub fn finish_r1cs(mut self, public: u32, file: &mut (impl Write + Seek)) -> io::Result<()> {
+    /// Ends the .r1cs file, and gives what it cannot say. The first wires that were made are the `public` ones.
+    pub fn finish_r1cs(
+        mut self,
+        public: u32,
+        file: &mut (impl Write + Seek),
+    ) -> io::Result<LookupRows> {
         self.drain(file)?;
         let section = file.stream_position()? - header(0, 0, 0, 0).len() as u64;
         let constraints = self.constraints.try_into().map_err(io::Error::other)?;
+        // Its reader believes in no more wires than it has bytes, and skips a section of this type.
+        file.write_all(
+            &[&u32::MAX.to_le_bytes()[..], &u64::from(self.wires).to_le_bytes()].concat(),
+        )?;
+        io::copy(&mut io::repeat(0).take(self.wires.into()), file)?;
         file.rewind()?;
         file.write_all(&header(self.wires, public, constraints, section))?;
-        file.flush()
+        file.flush().map(|()| self.lookups)
     }
 
     pub fn finish_witness(mut self) -> Witness {
@@ -258,8 +301,8 @@ fn put(bytes: &mut Vec<u8>, number: BigInt<4>) {
 /// All of a .r1cs file that comes before the constraints, whose section has so many bytes.
 fn header(wires: u32, public: u32, constraints: u32, section: u64) -> Vec<u8> {
     let words = |words: &[u32]| Vec::from_iter(words.iter().flat_map(|it| it.to_le_bytes()));
-    // Version 1, two sections; the header, of 64 bytes; numbers of 32 bytes.
-    let mut bytes = [b"r1cs".to_vec(), words(&[1, 2, 1, 64, 0, 32])].concat();
+    // Version 1, three sections; the header, of 64 bytes; numbers of 32 bytes.
+    let mut bytes = [b"r1cs".to_vec(), words(&[1, 3, 1, 64, 0, 32])].concat();
     put(&mut bytes, Fr::MODULUS);
     // No outputs, private inputs or labels; the second section.
     bytes.extend(words(&[wires, 0, public, 0, 0, 0, constraints, 2]));

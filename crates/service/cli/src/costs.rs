@@ -1,12 +1,14 @@
 //! What several commands say of a key's cost on a chain.
 
 use shardproof_circuit::R1csLayout;
+use shardproof_noir::Form;
 use shardproof_prover::choose_stacking;
 use shardproof_verifier::{ContractForm, G1Affine, Relation, VerifyingKey};
 
 /// As `--layout` has it, or "custom".
 pub fn layout_name(relation: &Relation) -> &'static str {
-    R1csLayout::of(relation).map_or("custom", R1csLayout::name)
+    let other = if Form::of(relation) == Form::Lookups { "lookups" } else { "custom" };
+    R1csLayout::of(relation).map_or(other, R1csLayout::name)
 }
 
 /// The gas of a proof, and what the plain layout would save if the key has another of an R1CS's.

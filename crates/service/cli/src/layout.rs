@@ -4,6 +4,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use shardproof_circuit::{Circuit, Conversion, R1csChoice, R1csLayout};
+use shardproof_noir::Form;
 use shardproof_prover::Scheme;
 use shardproof_verifier::MAX_STACKED_WITNESSES;
 
@@ -11,7 +12,7 @@ use crate::progress;
 
 #[derive(clap::Args)]
 pub struct LayoutOptions {
-    /// The layout of a .r1cs file. `shardproof inspect` compares them [default: the cheapest in CPU and gas].
+    /// The layout of a .r1cs file or a Noir program. `shardproof inspect` compares them [default: the cheapest in CPU and gas].
     #[arg(long)]
     layout: Option<Layout>,
     /// The most witnesses that a proof will have. Under powers of tau each gets a slot of its own, as
@@ -34,9 +35,20 @@ enum Layout {
     Bits,
     /// Five cells and their fifth powers, for hashes such as Poseidon and SHA-256.
     Quintic,
+    /// The same with six lookups, for a Noir program that is mostly SHA-256, Keccak or other work on bits.
+    Lookups,
 }
 
 impl LayoutOptions {
+    /// What a Noir program is lowered to, unless that is left to its costs.
+    pub fn form(&self) -> Option<Form> {
+        match self.layout? {
+            Layout::LeastCpu => None,
+            Layout::Lookups => Some(Form::Lookups),
+            _ => Some(Form::R1cs),
+        }
+    }
+
     /// For a key whose witnesses lie side by side.
     pub fn choice(&self) -> R1csChoice {
         self.choice_under(Scheme::Pst)
@@ -55,7 +67,7 @@ impl LayoutOptions {
             Some(Layout::Six) => R1csChoice::Given(R1csLayout::Six),
             Some(Layout::Bits) => R1csChoice::Given(R1csLayout::Bits),
             Some(Layout::Quintic) => R1csChoice::Given(R1csLayout::Quintic),
-            None => R1csChoice::Cheapest { witnesses },
+            None | Some(Layout::Lookups) => R1csChoice::Cheapest { witnesses },
         }
     }
 }

@@ -2,13 +2,14 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
 use serde_json::json;
-use shardproof_circuit::Witness;
-use shardproof_noir::{Error, Program};
+use shardproof_circuit::{Relation, Witness};
+use shardproof_noir::{Error, Form, Program};
 use tempfile::{NamedTempFile, TempPath};
 
+use crate::layout::LayoutOptions;
 use crate::output::{Outcome, Output};
 use crate::progress;
 
@@ -17,7 +18,7 @@ fn unreadable(path: &Path) -> String {
 }
 
 /// A file that cannot be read is left to whoever opens it next.
-pub fn is_program(path: &Path) -> bool {
+fn is_program(path: &Path) -> bool {
     path.is_file() && Program::is_at(path).unwrap_or(false)
 }
 
@@ -25,13 +26,21 @@ fn open(path: &Path) -> Result<Program> {
     Program::open(path).with_context(|| unreadable(path))
 }
 
-/// If `circuit` names a Noir program, it then names its constraints, while the result is kept.
-pub fn lower(circuit: &mut PathBuf) -> Result<Option<TempPath>> {
+/// If `circuit` names a Noir program, it then names a .r1cs or circuit file, while the result is kept.
+pub fn lower(circuit: &mut PathBuf, layout: &LayoutOptions) -> Result<Option<TempPath>> {
     if !is_program(circuit) {
+        ensure!(
+            layout.form() != Some(Form::Lookups),
+            "only a Noir program has the layout `lookups`"
+        );
         return Ok(None);
     }
-    let (program, mut file) = (open(circuit)?, NamedTempFile::with_suffix(".r1cs")?);
-    program.write_r1cs(&mut file).with_context(|| format!("cannot lower {}", circuit.display()))?;
+    let (program, mut file) = (open(circuit)?, NamedTempFile::new()?);
+    let written = match layout.form().unwrap_or_else(|| program.cheaper_form()) {
+        Form::R1cs => program.write_r1cs(&mut file),
+        Form::Lookups => program.circuit_with_lookups().and_then(|it| Ok(it.write_to(&file)?)),
+    };
+    written.with_context(|| format!("cannot lower {}", circuit.display()))?;
     *circuit = file.path().into();
     Ok(Some(file.into_temp_path()))
 }
@@ -53,15 +62,18 @@ impl Rejected {
     }
 }
 
-/// What `keep` makes of each file's witness, or the first file that is rejected.
+/// What `keep` makes of each file's witness for a circuit of this relation, or the first file that is rejected.
 pub fn witnesses<T: Send>(
     program: &Path,
+    relation: &Relation,
     files: &[PathBuf],
     keep: impl Fn(Witness) -> Result<T> + Sync,
 ) -> Result<Result<Vec<T>, Rejected>> {
     let (program, bar) = (open(program)?, progress::bar("calculating", files.len() as u64));
+    let form = Form::of(relation);
     let one = |(number, file): (usize, &PathBuf)| {
-        let witness = program.witness(&std::fs::read(file).with_context(|| unreadable(file))?);
+        let witness =
+            program.witness(&std::fs::read(file).with_context(|| unreadable(file))?, form);
         bar.inc(1);
         match witness {
             Err(Error::Failed(reason)) => Ok(Err(Rejected { number, file: file.clone(), reason })),

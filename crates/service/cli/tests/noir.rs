@@ -114,6 +114,22 @@ fn nargos_witnesses_give_the_proof_that_their_inputs_give() {
 }
 
 #[test]
+fn a_program_of_hashes_gets_lookups_unless_a_layout_is_named() {
+    let folder = Folder::new();
+    node("circuits/noir/make.mjs", "keccak", folder.0.path(), "--size 2");
+    assert_eq!(folder.run(0, "inspect --circuit program.json --input 0.json")["layout"], "lookups");
+    folder.make_keys();
+    assert_eq!(folder.prove("--input 0.json").as_array().unwrap().len(), 4);
+    let rows = |flags| {
+        folder.run(0, &format!("convert --circuit program.json --out rows {flags}"))["gates"]
+            .as_u64()
+            .unwrap()
+    };
+    assert!(rows("--layout plain") > 8 * rows(""));
+    folder.says(2, "inspect --circuit rows --layout lookups", &["only a Noir program"]);
+}
+
+#[test]
 fn what_cannot_be_proved_is_refused_by_name() {
     let (folder, inspect) = (compiled("ecdsa"), "inspect --circuit program.json");
     folder.says(2, inspect, &["`ecdsa_secp256k1` is not supported", "main.nr:2:"]);

@@ -75,7 +75,7 @@ impl System {
             let own = (bit.wire, if bit.is_negated { -weight } else { weight });
             bit.is_negated.then_some((0, weight)).into_iter().chain([own])
         });
-        self.sum(number.into(), terms)
+        self.sum(number.into(), 2 * bits.len(), terms)
     }
 
     /// Requires `sum < 2^count`, and gives its bits, lowest first.

@@ -9,7 +9,7 @@ use super::word::{Bits, Word, rotate_right};
 use crate::system::{Sum, System};
 
 /// The fractions of the cube roots of the first primes.
-static ROUND_CONSTANTS: LazyLock<Vec<u32>> = LazyLock::new(|| {
+pub static ROUND_CONSTANTS: LazyLock<Vec<u32>> = LazyLock::new(|| {
     let primes = (2u32..).filter(|&n| (2..n).all(|divisor| n % divisor != 0)).take(64);
     primes.map(|prime| (BigUint::from(prime) << 96u8).cbrt().to_u32_digits()[0]).collect()
 });

@@ -167,7 +167,7 @@ impl Draft<'_> {
     }
 
     pub fn logic(it: &mut Draft) {
-        let num_bits = it.pick(&[1, 3, 8, 32, 64, 128, 253]);
+        let num_bits = it.pick(&[1, 3, 8, 32, 64, 84, 85, 253]);
         let ([lhs, rhs], output) = ([(); 2].map(|()| it.input(num_bits, 10)), it.output(num_bits));
         let both =
             [Call::AND { lhs, rhs, num_bits, output }, Call::XOR { lhs, rhs, num_bits, output }];

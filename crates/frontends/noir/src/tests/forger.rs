@@ -1,4 +1,4 @@
-//! A prover who reads only the .r1cs file, and takes every liberty that it leaves.
+//! A prover who reads only the .r1cs file and the rows with lookups, and takes every liberty that it leaves.
 //!
 //! It goes through the constraints in order, and solves each for its newest wire. Wherever a wire is
 //! not determined, it keeps the honest value or tries another, and works out all that follows.
@@ -8,12 +8,11 @@ use ark_ff::{AdditiveGroup, BigInteger, Field, PrimeField};
 use rand::{RngExt, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 
-use super::drawn::element;
+use super::{drawn::element, maps::Map};
 
-type Side = Vec<(usize, Fr)>;
+pub type Side = Vec<(usize, Fr)>;
 
-#[derive(Clone)]
-pub struct Constraints(pub Vec<[Side; 3]>);
+pub struct Constraints(pub Vec<[Side; 3]>, pub Vec<Map>);
 
 impl Constraints {
     pub fn read(file: &[u8]) -> Self {
@@ -27,11 +26,12 @@ impl Constraints {
                 |_| (number(rest), Fr::from_le_bytes_mod_order(rest.split_off(..32).unwrap()));
             terms.map(term).collect()
         };
-        Self((0..count).map(|_| std::array::from_fn(&mut side)).collect())
+        Self((0..count).map(|_| std::array::from_fn(&mut side)).collect(), Vec::new())
     }
 
     pub fn hold(&self, values: &[Fr]) -> bool {
         self.0.iter().all(|sides| excess(sides, values) == Fr::ZERO)
+            && self.1.iter().all(|map| map.apply(values) == Some(values[map.output]))
     }
 
     /// Values that satisfy them, with the first `fixed` as in `honest`, if this try finds any.
@@ -54,7 +54,19 @@ impl Constraints {
                 *[&others[..], &any].concat().choose(rng).unwrap()
             }
         };
-        for sides in &self.0 {
+        let (mut maps, end) = (self.1.iter().peekable(), [Vec::new(), Vec::new(), Vec::new()]);
+        let newest = |sides: &[Side; 3]| sides.iter().flatten().map(|term| term.0).max();
+        for (sides, newest) in
+            self.0.iter().map(|it| (it, newest(it))).chain([(&end, Some(usize::MAX))])
+        {
+            while let Some(map) = maps.next_if(|map| Some(map.output) <= newest) {
+                for &(wire, _) in &map.input {
+                    if !std::mem::replace(&mut is_set[wire], true) {
+                        values[wire] = choose(wire, is_bit[wire], rng);
+                    }
+                }
+                (values[map.output], is_set[map.output]) = (map.apply(&values)?, true);
+            }
             let mut open = Vec::from_iter(sides.iter().flatten().map(|term| term.0));
             open.retain(|&wire| !is_set[wire]);
             open.sort_by_key(|&wire| (!is_bit[wire], wire));
@@ -90,7 +102,7 @@ impl Constraints {
     }
 }
 
-fn total(side: &Side, values: &[Fr]) -> Fr {
+pub fn total(side: &Side, values: &[Fr]) -> Fr {
     side.iter().map(|&(wire, coefficient)| coefficient * values[wire]).sum()
 }
 

@@ -3,6 +3,7 @@
 
 mod drawn;
 mod forger;
+mod maps;
 mod refusals;
 
 use std::io::Cursor;
@@ -19,7 +20,7 @@ use self::forger::Constraints;
 use crate::gadgets::memory::{Access, Memory};
 use crate::gadgets::network;
 use crate::system::{Sum, System};
-use crate::{Error, Program, Result, lowering::Function};
+use crate::{Error, Form, Program, Result, lowering::Function};
 
 const SMALL: [Kind; 6] = [
     Draft::arithmetic,
@@ -35,9 +36,9 @@ fn program(functions: Vec<Function>) -> Result<Program> {
     Program::new(acir, Default::default(), Default::default())
 }
 
-fn r1cs(program: &Program) -> Vec<u8> {
+fn r1cs(program: &Program, form: Form) -> Vec<u8> {
     let mut file = Cursor::new(Vec::new());
-    program.write_r1cs(&mut file).unwrap();
+    program.lower(form, &mut file).unwrap();
     file.into_inner()
 }
 
@@ -56,16 +57,16 @@ struct Case {
 }
 
 impl Case {
-    fn draw(seed: u64, kinds: &[Kind], count: usize) -> Self {
+    fn draw(seed: u64, kinds: &[Kind], count: usize, form: Form) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let (functions, parameters) = drawn::program(&mut rng, kinds, count);
         let program = program(functions).unwrap();
         let parameters = Vec::from_iter(parameters.into_iter().map(FieldElement::from_repr));
         let calls = program.run(parameters.clone());
         assert!(matches!(calls, Ok(_) | Err(Error::Failed(_))), "seed {seed}: {calls:?}");
-        let (file, is_accepted) = (r1cs(&program), calls.is_ok());
+        let (file, is_accepted) = (r1cs(&program, form), calls.is_ok());
         let alone = std::collections::BTreeMap::from_iter((0..).map(Witness).zip(parameters));
-        let witness = program.assign(&calls.unwrap_or(vec![alone.into()])).unwrap();
+        let witness = program.assign(&calls.unwrap_or(vec![alone.into()]), form).unwrap();
         Self { constraints: Constraints::read(&file), program, file, witness, is_accepted, rng }
     }
 
@@ -89,15 +90,20 @@ impl Case {
 }
 
 /// Gives how many of the programs the solver rejects.
-fn agree(programs: u64, tries: u32, kinds: &[Kind], count: usize) -> u64 {
+fn agree(form: Form, programs: u64, tries: u32, kinds: &[Kind], count: usize) -> u64 {
     let rounds = std::env::var("SHARDPROOF_ROUNDS").map_or(1, |it| it.parse().unwrap());
     let mut rejected = 0;
     for seed in 0..programs * rounds {
-        let mut case = Case::draw(seed, kinds, count);
+        let mut case = Case::draw(seed, kinds, count, form);
+        let circuit = if form == Form::Lookups {
+            let circuit = case.program.circuit_with_lookups().unwrap();
+            case.constraints.1 = maps::read(&circuit);
+            circuit
+        } else {
+            Circuit::from_r1cs_in(&case.file, R1csLayout::ALL[3 - seed as usize % 4]).unwrap()
+        };
         assert_eq!(case.constraints.hold(&values(&case.witness)), case.is_accepted, "seed {seed}");
-        let layout = R1csLayout::ALL[3 - seed as usize % 4];
-        let failure =
-            Circuit::from_r1cs_in(&case.file, layout).unwrap().first_failure(&case.witness);
+        let failure = circuit.check_gates().and_then(|()| circuit.first_failure(&case.witness));
         assert_eq!(failure.unwrap().is_none(), case.is_accepted, "seed {seed}");
         assert!(!case.is_forged(tries), "seed {seed}: {}", case.program.acir);
         rejected += u64::from(!case.is_accepted);
@@ -108,38 +114,38 @@ fn agree(programs: u64, tries: u32, kinds: &[Kind], count: usize) -> u64 {
 
 #[test]
 fn arithmetic() {
-    assert!(agree(200, 10, &[Draft::arithmetic], 4) > 20);
+    assert!(agree(Form::R1cs, 200, 10, &[Draft::arithmetic], 4) > 20);
 }
 
 #[test]
 fn ranges() {
-    assert!(agree(200, 10, &[Draft::range], 3) > 20);
+    assert!(agree(Form::R1cs, 200, 10, &[Draft::range], 3) > 20);
 }
 
 #[test]
 fn and_and_xor() {
-    assert!(agree(200, 10, &[Draft::logic, Draft::logic, Draft::range], 3) > 20);
+    assert!(agree(Form::R1cs, 200, 10, &[Draft::logic, Draft::logic, Draft::range], 3) > 20);
 }
 
 #[test]
 fn memory() {
-    assert!(agree(200, 60, &[Draft::small_memory], 2) > 20);
-    assert!(agree(16, 10, &[Draft::large_memory], 1) > 0);
+    assert!(agree(Form::R1cs, 200, 60, &[Draft::small_memory], 2) > 20);
+    assert!(agree(Form::R1cs, 16, 10, &[Draft::large_memory], 1) > 0);
 }
 
 #[test]
 fn poseidon2() {
-    agree(20, 10, &[Draft::poseidon2], 2);
+    agree(Form::R1cs, 20, 10, &[Draft::poseidon2], 2);
 }
 
 #[test]
 fn sha256() {
-    assert!(agree(8, 2, &[Draft::sha256], 1) > 0);
+    assert!(agree(Form::R1cs, 8, 2, &[Draft::sha256], 1) > 0);
 }
 
 #[test]
 fn keccak() {
-    assert!(agree(5, 1, &[Draft::keccak], 1) > 0);
+    assert!(agree(Form::R1cs, 5, 1, &[Draft::keccak], 1) > 0);
 }
 
 #[test]
@@ -149,23 +155,56 @@ fn blake() {
     for kind in
         [short, trees, [Draft::blake::<3, 0>, Draft::blake::<3, 3>, Draft::blake::<3, 65>]].concat()
     {
-        agree(2, 1, &[kind], 1);
+        agree(Form::R1cs, 2, 1, &[kind], 1);
     }
 }
 
 #[test]
 fn sums_of_points() {
-    assert!(agree(400, 40, &[Draft::curve_sum], 1) > 20);
+    assert!(agree(Form::R1cs, 400, 40, &[Draft::curve_sum], 1) > 20);
 }
 
 #[test]
 fn multiples_of_points() {
-    assert!(agree(120, 4, &[Draft::curve_products], 1) > 10);
+    assert!(agree(Form::R1cs, 120, 4, &[Draft::curve_products], 1) > 10);
 }
 
 #[test]
 fn mixtures() {
-    assert!(agree(150, 10, &SMALL, 5) > 20);
+    assert!(agree(Form::R1cs, 150, 10, &SMALL, 5) > 20);
+}
+
+#[test]
+fn ranges_and_logic_by_lookups() {
+    assert!(agree(Form::Lookups, 60, 4, &[Draft::range], 2) > 10);
+    assert!(agree(Form::Lookups, 60, 4, &[Draft::logic], 2) > 10);
+    assert!(agree(Form::Lookups, 40, 10, &SMALL, 5) > 5);
+}
+
+#[test]
+fn hashes_by_lookups() {
+    assert!(agree(Form::Lookups, 30, 300, &[Draft::sha256], 1) > 5);
+    assert!(agree(Form::Lookups, 8, 2, &[Draft::keccak], 1) > 0);
+}
+
+/// The forger reads the constraints from before they were made into rows. A wire that the conversion
+/// took to be its own would be free in the lookups' rows.
+#[test]
+fn rows_of_constraints_bind_the_outputs_of_lookups() {
+    let cases = (0..).map(|seed| Case::draw(seed, &[Draft::sha256], 1, Form::Lookups));
+    for case in cases.filter(|it| it.program.acir.functions.len() == 1).take(2) {
+        let circuit = case.program.circuit_with_lookups().unwrap();
+        let (rows, mut cells) =
+            (circuit.read(0..circuit.gates()).unwrap(), vec![0; circuit.variables() as usize]);
+        rows.cells().iter().for_each(|&wire| cells[wire as usize] += 1);
+        let named = std::collections::HashSet::<_>::from_iter(
+            case.constraints.0.iter().flatten().flatten().map(|it| it.0),
+        );
+        let outputs = Vec::from_iter(
+            maps::read(&circuit).iter().map(|it| it.output).filter(|it| named.contains(it)),
+        );
+        assert!(outputs.len() > 400 && outputs.iter().all(|&wire| cells[wire] > 1));
+    }
 }
 
 /// Otherwise the tests above would show little.
@@ -173,7 +212,7 @@ fn mixtures() {
 fn the_forger_exploits_a_missing_constraint_of_each_kind() {
     for (number, kind) in SMALL.into_iter().enumerate() {
         let is_forged = |seed: &u64| {
-            let mut case = Case::draw(*seed, &[kind], 1);
+            let mut case = Case::draw(*seed, &[kind], 1, Form::R1cs);
             let all = &mut case.constraints.0;
             all.retain(|sides| sides.iter().any(|side| !side.is_empty()));
             !all.is_empty() && {
@@ -191,7 +230,7 @@ fn the_network_makes_every_order() {
     for length in (0..40).flat_map(|length| [length; 30]) {
         let targets = rand::seq::index::sample(rng, length, length).into_vec();
         let records = targets.iter().map(|&it| [Sum::of((it as u64).into())]).collect();
-        let sorted = network::permute(&mut System::for_values(), records, &targets);
+        let sorted = network::permute(&mut System::for_values(Form::R1cs), records, &targets);
         assert!(sorted.iter().map(|it| it[0].value()).eq((0..length as u64).map(Fr::from)));
     }
 }
@@ -213,7 +252,7 @@ fn no_order_of_a_sorted_memory_excuses_a_wrong_access() {
             element.is_some_and(|it| std::mem::replace(it, value) == value || is_write)
         });
         let [constraints, witness] =
-            [System::for_constraints(), System::for_values()].map(|mut it| {
+            [System::for_constraints(Form::R1cs), System::for_values(Form::R1cs)].map(|mut it| {
                 let mut hint = |value: i64| it.hint(value.into());
                 let initial = initial.iter().map(|&value| hint(value)).collect();
                 let access = |&(is_write, at, value)| Access {
@@ -248,7 +287,9 @@ fn the_constraints_are_frozen() {
     ];
     let digest = |seed, kinds: &[Kind], count| {
         let (functions, _) = drawn::program(&mut ChaCha8Rng::seed_from_u64(seed), kinds, count);
-        Digest::of(&r1cs(&program(functions).unwrap())).0
+        let program = program(functions).unwrap();
+        let rows = program.circuit_with_lookups().unwrap().digest().0;
+        Digest::of(&[&r1cs(&program, Form::R1cs)[..], &rows].concat()).0
     };
     let small = (0..20).flat_map(|seed| [digest(seed, &SMALL, 8), digest(seed, &large[5..], 1)]);
     let all = Vec::from_iter(small.chain(large.map(|kind| digest(0, &[kind], 1))));

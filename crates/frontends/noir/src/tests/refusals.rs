@@ -7,7 +7,7 @@ use acvm::acir::circuit::opcodes::{
 use acvm::acir::circuit::{Opcode, PublicInputs};
 use acvm::acir::native_types::{Expression, Witness};
 
-use super::{Constraints, Function, program, r1cs, values};
+use super::{Constraints, Form, Function, program, r1cs, values};
 
 const X: Witness = Witness(0);
 const INPUT: FunctionInput<FieldElement> = FunctionInput::Witness(X);
@@ -85,8 +85,8 @@ fn a_public_parameter_that_is_returned_is_stated_twice_alike() {
     let [public_parameters, return_values] = [(); 2].map(|()| PublicInputs([X].into()));
     let main = Function { public_parameters, return_values, ..Function::default() };
     let program = program(vec![main]).unwrap();
-    let witness = program.assign(&program.run(vec![7u32.into()]).unwrap()).unwrap();
+    let witness = program.assign(&program.run(vec![7u32.into()]).unwrap(), Form::R1cs).unwrap();
     assert_eq!(values(&witness), [1, 7, 7].map(Into::into));
-    let constraints = Constraints::read(&r1cs(&program));
+    let constraints = Constraints::read(&r1cs(&program, Form::R1cs));
     assert!(constraints.hold(&values(&witness)) && !constraints.hold(&[1, 7, 8].map(Into::into)));
 }

@@ -21,8 +21,9 @@ pub struct Args {
 }
 
 pub fn run(mut args: Args, output: Output) -> Result<Outcome> {
-    let _lowered = noir::lower(&mut args.circuit)?;
-    let circuit = layout::convert(&args.circuit, args.layout.choice())?;
+    let lowered = noir::lower(&mut args.circuit, &args.layout)?;
+    let read = if lowered.is_some() { layout::open } else { layout::convert };
+    let circuit = read(&args.circuit, args.layout.choice())?;
     circuit.write_to(&args.out).with_context(|| format!("cannot write {}", args.out.display()))?;
     let gates = circuit.gates();
     output.yes(

@@ -75,16 +75,16 @@ pub fn run(mut args: Args, output: Output) -> Result<Outcome> {
     let open = |path: &PathBuf| {
         Witness::open(path).with_context(|| format!("cannot read {}", path.display()))
     };
-    let sample = if args.witness.is_some() && noir::is_program(&args.circuit) {
-        match noir::witnesses(&args.circuit, args.witness.as_slice(), Ok)? {
-            Ok(mut only) => only.pop(),
+    let program = args.circuit.clone();
+    let lowered = noir::lower(&mut args.circuit, &args.layout)?;
+    let mut sample = args.witness.as_ref().filter(|_| lowered.is_none()).map(open).transpose()?;
+    let circuit = layout::open(&args.circuit, args.layout.choice_under(args.scheme))?;
+    if lowered.is_some() && args.witness.is_some() {
+        match noir::witnesses(&program, circuit.relation(), args.witness.as_slice(), Ok)? {
+            Ok(mut only) => sample = only.pop(),
             Err(rejected) => return rejected.report(output),
         }
-    } else {
-        args.witness.as_ref().map(open).transpose()?
-    };
-    let _lowered = noir::lower(&mut args.circuit)?;
-    let circuit = layout::open(&args.circuit, args.layout.choice_under(args.scheme))?;
+    }
     let chosen = Costs::of(&circuit, sample.as_ref(), &args)?;
     let mut other_layouts = Vec::new();
     for layout in R1csLayout::ALL.into_iter().filter(|it| it.relation() != *circuit.relation()) {

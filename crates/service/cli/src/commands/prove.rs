@@ -70,7 +70,7 @@ pub fn run(mut args: Args, output: Output) -> Result<Outcome> {
     let witnesses = if let Some(program) = &args.program {
         args.witness.append(&mut args.input);
         keys.layout(args.witness.len())?;
-        match noir::witnesses(program, &args.witness, Ok)? {
+        match noir::witnesses(program, &keys.verifying.relation, &args.witness, Ok)? {
             Ok(witnesses) => witnesses,
             Err(rejected) => return rejected.report(output),
         }

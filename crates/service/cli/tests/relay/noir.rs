@@ -55,3 +55,22 @@ async fn a_noir_rollup_reaches_its_contract_past_a_liar() {
     rig.run(0, "--until 2").await;
     assert_eq!(rig.anvil.accepted().await, roots);
 }
+
+#[tokio::test]
+async fn a_noir_program_with_lookups_reaches_its_contract() {
+    let mut rig = Rig::start_without_workers(1 << 14).await;
+    rig.cluster.fleet.add(vec![Role::Worker; 2]).unwrap();
+    let package = crate::rig::in_repository("tests/noir/counter");
+    rig.example("../circuits/noir/compile.mjs", &[package.to_str().unwrap(), "program.json"]);
+    let register = "register --circuit program.json --layout lookups --chunk-size 2^12";
+    let id = run(&rig, 0, &format!("{register} --contract Verifier.sol")).await;
+    // The block is "abc" with its padding.
+    let block = format!("[0x61626380, {}24]", "0, ".repeat(14));
+    std::fs::write(rig.path("Prover.toml"), format!("old = 1\nblock = {block}")).unwrap();
+    let submit = format!("submit --circuit {id} --program program.json --input Prover.toml");
+    run(&rig, 0, &format!("{submit} --batch 0 --wait")).await;
+    run(&rig, 0, "proof --batch 0 --proof proof --public public.json").await;
+    rig.deploy_files().await;
+    rig.run(0, "--until 1").await;
+    assert_eq!(rig.anvil.accepted().await, [(0, format!("{:064x}", 1 + 0xba78_16bf_u32))]);
+}

@@ -77,9 +77,47 @@ pub(super) fn convert(
     order: &[Located],
     progress: &(dyn Fn(R1csLayout, u64, u64) + Sync),
 ) -> Result<Circuit> {
+    let mut writer = CircuitWriter::new(relation(), r1cs.public, r1cs.wires)?;
+    for_each_part(r1cs, order, &[], progress, &mut |part| match part {
+        Part::Row(row) => writer.push(row),
+        Part::Kept(kept) => writer.keep(kept),
+    })?;
+    writer.finish()
+}
+
+/// The quintic rows of a .r1cs file, for a circuit that has other rows too. Those may have the
+/// `shared` wires, which are never eliminated, and any wire that no constraint has.
+pub fn for_each_quintic_row(
+    file: &std::fs::File,
+    shared: &[u32],
+    mut each: impl FnMut(Row) -> Result<()> + Send,
+) -> Result<()> {
+    let bytes = shardproof_kernels::map_file(file)?;
+    let r1cs = &R1cs::parse(bytes.as_ref())?;
+    let order = &super::order::for_locality(r1cs)?;
+    for_each_part(r1cs, order, shared, &|_, _, _| (), &mut |part| match part {
+        Part::Row(row) => each(row),
+        Part::Kept(_) => Ok(()),
+    })
+}
+
+enum Part<'a> {
+    Row(Row<'a>),
+    Kept(KeptConstraints),
+}
+
+type Sink<'a> = &'a mut (dyn FnMut(Part) -> Result<()> + Send);
+
+fn for_each_part(
+    r1cs: &R1cs,
+    order: &[Located],
+    shared: &[u32],
+    progress: &(dyn Fn(R1csLayout, u64, u64) + Sync),
+    sink: Sink,
+) -> Result<()> {
     let (windows, relation) = (&Windows::cut(r1cs, order)?, &relation());
-    let writer = CircuitWriter::new(relation.clone(), r1cs.public, r1cs.wires)?;
-    let (mut output, mut ready, mut done) = (Output { writer, variables: r1cs.wires }, vec![], 0);
+    windows.share(shared);
+    let (mut output, mut ready, mut done) = (Output { sink, variables: r1cs.wires }, vec![], 0);
     for wave in windows.all.chunks(rayon::current_num_threads()).chain([&[][..]]) {
         progress(R1csLayout::Quintic, done as u64, order.len() as u64);
         let convert =
@@ -91,7 +129,7 @@ pub(super) fn convert(
         (ready, done) =
             (written.and(Ok(next))?, done + wave.iter().map(|it| it.len()).sum::<usize>());
     }
-    output.writer.finish()
+    Ok(())
 }
 
 /// A window's rows, whose cells are its own variables.
@@ -123,12 +161,12 @@ impl Converted {
     }
 }
 
-struct Output {
-    writer: CircuitWriter,
+struct Output<'a> {
+    sink: Sink<'a>,
     variables: u32,
 }
 
-impl Output {
+impl Output<'_> {
     /// New variables get their addresses in the order of their first rows. Kept constraints are
     /// spread evenly over the rows.
     fn write(&mut self, Converted { rows, wires: mut addresses, kept }: Converted) -> Result<()> {
@@ -145,9 +183,9 @@ impl Output {
                     }
                     *cell = addresses[variable as usize];
                 }
-                self.writer.push(Row { fixed, cells: &cells })?;
+                (self.sink)(Part::Row(Row { fixed, cells: &cells }))?;
             }
-            self.writer.keep(kept)?;
+            (self.sink)(Part::Kept(kept))?;
         }
         Ok(())
     }

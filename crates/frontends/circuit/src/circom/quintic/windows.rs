@@ -63,6 +63,11 @@ impl<'a> Windows<'a> {
         Ok(Self { r1cs, all, users })
     }
 
+    /// Rows outside every window have these wires, so they are private to none.
+    pub fn share(&self, wires: &[u32]) {
+        wires.iter().for_each(|&wire| self.users[wire as usize].store(u32::MAX, Relaxed));
+    }
+
     pub fn read(&self, window: &[Located]) -> Result<Window> {
         let (wires, mut keeper) = (wires(self.r1cs, window)?, Keeper::default());
         let mut constraints = Vec::with_capacity(window.len());

@@ -1,0 +1,137 @@
+//! The quintic layout with six lookups more in each row. Rows of constraints leave them idle.
+//!
+//! ```text
+//! the quintic gate − Σ uᵢ·inᵢ = 0
+//! carries·w₁ + Σ vᵢ·outᵢ − on·w₄ = 0
+//! (tagᵢ, inᵢ, outᵢ) is in the table, if on
+//! ```
+
+use std::{array, fs::File};
+
+use ark_bn254::Fr;
+use ark_ff::{AdditiveGroup, Field};
+use indexmap::IndexSet;
+use shardproof_circuit::{Circuit, CircuitWriter, R1csLayout, Result, Row, for_each_quintic_row};
+use shardproof_relation::{Columns, Definition, Expr, Relation};
+
+use super::{Piece, Table};
+use crate::system::Sum;
+
+pub const LANES: usize = 6;
+pub const INPUT_TERMS: usize = 3;
+
+// The wired cells. A row that has an output so far has one term of input.
+const SO_FAR: usize = 1;
+const LEFT_OVER: usize = 3;
+const OUTPUT: usize = 4;
+const WIRED: usize = 5;
+
+// The fixed columns. The quintic layout's come first, and begin with each cell's coefficient.
+const CONSTANT: usize = 13;
+const ON: usize = 15;
+const CARRIES: usize = ON + 1;
+/// `u`, `v` and a tag for each lane.
+const LANE: usize = CARRIES + 1;
+/// Whether the row has an entry, and its tag, input and output.
+const ENTRY: usize = LANE + 3 * LANES;
+const FIXED: usize = ENTRY + 4;
+
+type Cells = [u32; WIRED + 2 * LANES];
+
+pub fn relation() -> Relation {
+    let (quintic, fixed, cell) = (R1csLayout::Quintic.relation(), Expr::fixed, Expr::cell);
+    let values = quintic.polynomials().evaluate(Expr::constant, fixed, cell);
+    let local = |lane, side| cell(WIRED + 2 * lane + side);
+    let weighted =
+        |side| (0..LANES).map(|lane| fixed(LANE + 3 * lane + side) * local(lane, side)).sum();
+    let mut all = Definition::new(Columns { fixed: FIXED, wired: WIRED, local: 2 * LANES });
+    all.gate("sum", values.at(quintic.gates()[0].polynomial) - weighted(0));
+    for gate in &quintic.gates()[1..] {
+        all.gate(&gate.name, values.at(gate.polynomial));
+    }
+    all.gate("output", fixed(CARRIES) * cell(SO_FAR) + weighted(1) - fixed(ON) * cell(OUTPUT));
+    for lane in 0..LANES {
+        all.lookup(
+            "digits",
+            fixed(ON),
+            fixed(LANE + 3 * lane + 2),
+            [local(lane, 0), local(lane, 1)],
+        );
+    }
+    all.table(fixed(ENTRY), fixed(ENTRY + 1), [fixed(ENTRY + 2), fixed(ENTRY + 3)]);
+    all.finish().expect("it is within every limit")
+}
+
+/// `input` is the pieces' inputs plus `left_over`, and `output` is their outputs plus `so_far`.
+pub struct LookupRow {
+    pub table: Table,
+    pub pieces: [Piece; LANES],
+    pub pairs: [[u32; 2]; LANES],
+    pub input: Sum,
+    pub left_over: Option<u32>,
+    pub so_far: Option<u32>,
+    pub output: u32,
+}
+
+#[derive(Default)]
+pub struct LookupRows {
+    /// Few rows differ in their fixed values.
+    shapes: IndexSet<[Fr; ENTRY]>,
+    rows: Vec<(u32, Cells)>,
+    /// Each has the tag of its place, and inputs of so many digits.
+    tables: IndexSet<(Table, usize)>,
+}
+
+impl LookupRows {
+    pub fn push(&mut self, row: LookupRow) {
+        let (mut fixed, mut cells): (_, Cells) = ([Fr::ZERO; ENTRY], [0; _]);
+        let mut terms = row.input.into_terms();
+        let constant = terms.extract_if(.., |term| term.0 == 0).map(|term| term.1).sum();
+        assert!(terms.len() <= if row.so_far.is_some() { SO_FAR } else { INPUT_TERMS });
+        terms.iter().enumerate().for_each(|(at, &term)| (cells[at], fixed[at]) = term);
+        if let Some(wire) = row.left_over {
+            (cells[LEFT_OVER], fixed[LEFT_OVER]) = (wire, -Fr::ONE);
+        }
+        if let Some(wire) = row.so_far {
+            (cells[SO_FAR], fixed[CARRIES]) = (wire, Fr::ONE);
+        }
+        (cells[OUTPUT], fixed[CONSTANT], fixed[ON]) = (row.output, constant, Fr::ONE);
+        cells[WIRED..].copy_from_slice(row.pairs.as_flattened());
+        let lanes = row.pieces.map(|Piece { digits, weights: [u, v], .. }| {
+            [u, v, Fr::from(self.tables.insert_full((row.table, digits)).0 as u64)]
+        });
+        fixed[LANE..].copy_from_slice(lanes.as_flattened());
+        self.rows.push((self.shapes.insert_full(fixed).0 as u32, cells));
+    }
+
+    /// These rows among those of the constraints, each near the others that have its wires.
+    pub fn join(self, r1cs: &File, public: u32, wires: u32) -> Result<Circuit> {
+        let mut writer = CircuitWriter::new(relation(), public, wires)?;
+        let entries = self.tables.iter().zip(0..).flat_map(|(&(table, digits), tag)| {
+            table.entries(digits).map(move |[input, output]| [1, tag, input, output].map(Fr::from))
+        });
+        let mut entries = entries.peekable();
+        // It says whether the table has more entries.
+        let mut push = |own: &[Fr], cells: &[u32]| {
+            let (mut fixed, cells): ([Fr; FIXED], Cells) = (padded(own), padded(cells));
+            fixed[ENTRY..].copy_from_slice(&entries.next().unwrap_or_default());
+            writer.push(Row { fixed: &fixed, cells: &cells }).map(|()| entries.peek().is_some())
+        };
+        let shared = Vec::from_iter(self.rows.iter().flat_map(|row| &row.1[..WIRED]).copied());
+        let mut lookups = self.rows.iter().map(|it| (&self.shapes[it.0 as usize], it.1)).peekable();
+        for_each_quintic_row(r1cs, &shared, |row| {
+            let newest = row.cells.iter().filter(|&&wire| wire < wires).max();
+            while let Some((fixed, cells)) = lookups.next_if(|it| Some(&it.1[OUTPUT]) <= newest) {
+                push(fixed, &cells)?;
+            }
+            push(row.fixed, row.cells).map(drop)
+        })?;
+        lookups.try_for_each(|(fixed, cells)| push(fixed, &cells).map(drop))?;
+        while push(&[], &[])? {}
+        writer.finish()
+    }
+}
+
+fn padded<T: Copy + Default, const N: usize>(start: &[T]) -> [T; N] {
+    array::from_fn(|at| start.get(at).copied().unwrap_or_default())
+}
