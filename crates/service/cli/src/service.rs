@@ -8,7 +8,7 @@ use shardproof_protocol::api::{ErrorCode, JobState, JobStatus, Waiting, owner_of
 
 use crate::output::{Outcome, Output};
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 #[command(next_help_heading = "Service")]
 pub struct Service {
     /// The API of every coordinator, separated by commas.

@@ -206,7 +206,7 @@ impl Draft<'_> {
     }
 
     fn inputs<const N: usize>(&mut self, bits: u32) -> Box<[Input; N]> {
-        Box::new(array::from_fn(|_| self.input(bits, 2 * N as u32)))
+        Box::new(array::from_fn(|_| self.input(bits, N as u32)))
     }
 
     fn outputs<const N: usize>(&mut self, bits: u32) -> Box<[Witness; N]> {

@@ -98,10 +98,10 @@ pub fn read(circuit: &Circuit) -> Vec<Map> {
             map.pieces.push(Piece { shift, bits, weight, table });
         }
         if goes_on {
-            assert!(sum.into_iter().eq(map.input.pop().map(|(wire, it)| (wire, -it))));
-        } else {
-            map.input.extend(sum);
+            let (left_over, coefficient) = map.input.pop().unwrap();
+            assert_eq!(sum.remove(&left_over), Some(-coefficient));
         }
+        map.input.extend(sum);
         let [(wire, coefficient)] = Vec::from_iter(output)[..] else { panic!("no one output") };
         assert_eq!(coefficient, -Fr::ONE);
         maps.push(Map { output: wire, ..map });

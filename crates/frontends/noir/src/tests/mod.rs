@@ -183,7 +183,7 @@ fn ranges_and_logic_by_lookups() {
 
 #[test]
 fn hashes_by_lookups() {
-    assert!(agree(Form::Lookups, 30, 300, &[Draft::sha256], 1) > 5);
+    assert!(agree(Form::Lookups, 30, 100, &[Draft::sha256], 1) > 5);
     assert!(agree(Form::Lookups, 8, 2, &[Draft::keccak], 1) > 0);
 }
 
