@@ -70,7 +70,7 @@ fn a_program_is_proved_from_its_prover_toml_and_fails_in_noirs_words() {
     folder.write_inputs(&[("\"2\"", "0"), ("true", "false")]);
     assert_eq!(folder.prove("--input Prover.toml")[4], "26");
 
-    let fails = |status, from, to, parts: &[&str]| {
+    let fails = |status, from, to: &str, parts: &[&str]| {
         folder.write_inputs(&[(from, to)]);
         let parts = [&["Prover.toml"], parts].concat();
         folder.says(status, &format!("{PROVE} --input Prover.toml"), &parts);

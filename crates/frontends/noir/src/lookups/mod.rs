@@ -38,7 +38,7 @@ impl Table {
     pub const CARRY: Self = Self { results: &[0, 0, 1, 1], ..Self::PARITY };
     const SPREAD_PARITY: Self = Self { to: OCTAL, ..Self::PARITY };
     const SPREAD_PARITY_OF_FIVE: Self =
-        Self { results: &[0, 1, 0, 1, 0, 1], widest: 5, ..Self::SPREAD_PARITY };
+        Self { results: &[0, 1, 0, 1, 0, 1], widest: 4, ..Self::SPREAD_PARITY };
     /// `a ^ (!b & c)`, from `3 − 2a + b − c`.
     const SPREAD_CHI: Self = Self { results: &[0, 1, 1, 0, 0], ..Self::SPREAD_PARITY };
 

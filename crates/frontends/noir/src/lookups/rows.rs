@@ -32,9 +32,13 @@ const ON: usize = 15;
 const CARRIES: usize = ON + 1;
 /// `u`, `v` and a tag for each lane.
 const LANE: usize = CARRIES + 1;
-/// Whether the row has an entry, and its tag, input and output.
+/// Whether the row is an entry of a table. The first lanes' tags then are its tag, input and output.
 const ENTRY: usize = LANE + 3 * LANES;
-const FIXED: usize = ENTRY + 4;
+const FIXED: usize = ENTRY + 1;
+
+fn tag_of(lane: usize) -> usize {
+    LANE + 3 * lane + 2
+}
 
 type Cells = [u32; WIRED + 2 * LANES];
 
@@ -51,14 +55,9 @@ pub fn relation() -> Relation {
     }
     all.gate("output", fixed(CARRIES) * cell(SO_FAR) + weighted(1) - fixed(ON) * cell(OUTPUT));
     for lane in 0..LANES {
-        all.lookup(
-            "digits",
-            fixed(ON),
-            fixed(LANE + 3 * lane + 2),
-            [local(lane, 0), local(lane, 1)],
-        );
+        all.lookup("digits", fixed(ON), fixed(tag_of(lane)), [local(lane, 0), local(lane, 1)]);
     }
-    all.table(fixed(ENTRY), fixed(ENTRY + 1), [fixed(ENTRY + 2), fixed(ENTRY + 3)]);
+    all.table(fixed(ENTRY), fixed(tag_of(0)), [fixed(tag_of(1)), fixed(tag_of(2))]);
     all.finish().expect("it is within every limit")
 }
 
@@ -107,15 +106,9 @@ impl LookupRows {
     /// These rows among those of the constraints, each near the others that have its wires.
     pub fn join(self, r1cs: &File, public: u32, wires: u32) -> Result<Circuit> {
         let mut writer = CircuitWriter::new(relation(), public, wires)?;
-        let entries = self.tables.iter().zip(0..).flat_map(|(&(table, digits), tag)| {
-            table.entries(digits).map(move |[input, output]| [1, tag, input, output].map(Fr::from))
-        });
-        let mut entries = entries.peekable();
-        // It says whether the table has more entries.
-        let mut push = |own: &[Fr], cells: &[u32]| {
-            let (mut fixed, cells): ([Fr; FIXED], Cells) = (padded(own), padded(cells));
-            fixed[ENTRY..].copy_from_slice(&entries.next().unwrap_or_default());
-            writer.push(Row { fixed: &fixed, cells: &cells }).map(|()| entries.peek().is_some())
+        let mut push = |fixed: &[Fr], cells: &[u32]| {
+            let (fixed, cells): ([Fr; FIXED], Cells) = (padded(fixed), padded(cells));
+            writer.push(Row { fixed: &fixed, cells: &cells })
         };
         let shared = Vec::from_iter(self.rows.iter().flat_map(|row| &row.1[..WIRED]).copied());
         let mut lookups = self.rows.iter().map(|it| (&self.shapes[it.0 as usize], it.1)).peekable();
@@ -124,10 +117,17 @@ impl LookupRows {
             while let Some((fixed, cells)) = lookups.next_if(|it| Some(&it.1[OUTPUT]) <= newest) {
                 push(fixed, &cells)?;
             }
-            push(row.fixed, row.cells).map(drop)
+            push(row.fixed, row.cells)
         })?;
-        lookups.try_for_each(|(fixed, cells)| push(fixed, &cells).map(drop))?;
-        while push(&[], &[])? {}
+        lookups.try_for_each(|(fixed, cells)| push(fixed, &cells))?;
+        for (&(table, digits), tag) in self.tables.iter().zip(0..) {
+            for [input, output] in table.entries(digits) {
+                let mut fixed = [Fr::ZERO; FIXED];
+                [fixed[ENTRY], fixed[tag_of(0)], fixed[tag_of(1)], fixed[tag_of(2)]] =
+                    [1, tag, input, output].map(Fr::from);
+                push(&fixed, &[])?;
+            }
+        }
         writer.finish()
     }
 }
