@@ -14,6 +14,7 @@ pub mod gadgets;
 mod gate;
 pub mod generate;
 mod kept;
+pub mod lookup_layout;
 mod pinned;
 mod row_block;
 mod rows;

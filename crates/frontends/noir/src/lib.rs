@@ -26,7 +26,7 @@ use acvm::{FieldElement, acir::circuit};
 use base64::{Engine, prelude::BASE64_STANDARD};
 use encoding_rs::UTF_8;
 use serde::Deserialize;
-use shardproof_circuit::{Circuit, Relation, Witness};
+use shardproof_circuit::{Circuit, Relation, Witness, lookup_layout};
 
 pub use crate::error::{Error, Result};
 use crate::{abi::Abi, error::malformed, execution::Values, source::Sources, system::System};
@@ -58,7 +58,7 @@ pub enum Form {
 impl Form {
     /// The one that a circuit with this relation came from, if it came from a program.
     pub fn of(relation: &Relation) -> Self {
-        if *relation == lookups::rows::relation() { Self::Lookups } else { Self::R1cs }
+        if *relation == *lookup_layout::RELATION { Self::Lookups } else { Self::R1cs }
     }
 }
 

@@ -75,7 +75,7 @@ fn a_program_is_proved_from_its_prover_toml_and_fails_in_noirs_words() {
         let parts = [&["Prover.toml"], parts].concat();
         folder.says(status, &format!("{PROVE} --input Prover.toml"), &parts);
     };
-    fails(1, "\"2\"", "3", &["Assertion failed: it is odd", "main.nr:26:12: assert(index * 2"]);
+    fails(1, "\"2\"", "3", &["Assertion failed: it is odd", "main.nr:26:5: assert(index * 2"]);
     fails(1, "\"2\"", "0", &["0x03 may not be squared", "main.nr:10:", "main.nr:34:"]);
     fails(1, "\"2\"", "8", &["eight has no half", "main.nr:19:", "main.nr:25:"]);
     fails(1, "\"2\"", "6", &["Index out of bounds", "main.nr:28:"]);

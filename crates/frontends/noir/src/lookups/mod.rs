@@ -10,8 +10,9 @@ pub mod rows;
 
 use ark_bn254::Fr;
 use ark_ff::{AdditiveGroup, Field, PrimeField};
+use shardproof_circuit::lookup_layout::LANES;
 
-use self::rows::{INPUT_TERMS, LANES, LookupRow};
+use self::rows::{INPUT_TERMS, LookupRow};
 use crate::gadgets::bits::{MAX_BITS, power_of_two};
 use crate::system::{Sum, System};
 

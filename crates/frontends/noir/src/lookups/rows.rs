@@ -1,65 +1,21 @@
-//! The quintic layout with six lookups more in each row. Rows of constraints leave them idle.
-//!
-//! ```text
-//! the quintic gate − Σ uᵢ·inᵢ = 0
-//! carries·w₁ + Σ vᵢ·outᵢ − on·w₄ = 0
-//! (tagᵢ, inᵢ, outᵢ) is in the table, if on
-//! ```
+//! The rows that look up, and the circuit that they make with the quintic rows of the constraints.
 
 use std::{array, fs::File};
 
 use ark_bn254::Fr;
 use ark_ff::{AdditiveGroup, Field};
 use indexmap::IndexSet;
-use shardproof_circuit::{Circuit, CircuitWriter, R1csLayout, Result, Row, for_each_quintic_row};
-use shardproof_relation::{Columns, Definition, Expr, Relation};
+use shardproof_circuit::lookup_layout::*;
+use shardproof_circuit::{Circuit, CircuitWriter, Result, Row, for_each_quintic_row};
 
 use super::{Piece, Table};
 use crate::system::Sum;
 
-pub const LANES: usize = 6;
+/// They have the first cells. A row that has an output so far has only one.
 pub const INPUT_TERMS: usize = 3;
-
-// The wired cells. A row that has an output so far has one term of input.
-const SO_FAR: usize = 1;
 const LEFT_OVER: usize = 3;
-const OUTPUT: usize = 4;
-const WIRED: usize = 5;
-
-// The fixed columns. The quintic layout's come first, and begin with each cell's coefficient.
-const CONSTANT: usize = 13;
-const ON: usize = 15;
-const CARRIES: usize = ON + 1;
-/// `u`, `v` and a tag for each lane.
-const LANE: usize = CARRIES + 1;
-/// Whether the row is an entry of a table. The first lanes' tags then are its tag, input and output.
-const ENTRY: usize = LANE + 3 * LANES;
-const FIXED: usize = ENTRY + 1;
-
-fn tag_of(lane: usize) -> usize {
-    LANE + 3 * lane + 2
-}
 
 type Cells = [u32; WIRED + 2 * LANES];
-
-pub fn relation() -> Relation {
-    let (quintic, fixed, cell) = (R1csLayout::Quintic.relation(), Expr::fixed, Expr::cell);
-    let values = quintic.polynomials().evaluate(Expr::constant, fixed, cell);
-    let local = |lane, side| cell(WIRED + 2 * lane + side);
-    let weighted =
-        |side| (0..LANES).map(|lane| fixed(LANE + 3 * lane + side) * local(lane, side)).sum();
-    let mut all = Definition::new(Columns { fixed: FIXED, wired: WIRED, local: 2 * LANES });
-    all.gate("sum", values.at(quintic.gates()[0].polynomial) - weighted(0));
-    for gate in &quintic.gates()[1..] {
-        all.gate(&gate.name, values.at(gate.polynomial));
-    }
-    all.gate("output", fixed(CARRIES) * cell(SO_FAR) + weighted(1) - fixed(ON) * cell(OUTPUT));
-    for lane in 0..LANES {
-        all.lookup("digits", fixed(ON), fixed(tag_of(lane)), [local(lane, 0), local(lane, 1)]);
-    }
-    all.table(fixed(ENTRY), fixed(tag_of(0)), [fixed(tag_of(1)), fixed(tag_of(2))]);
-    all.finish().expect("it is within every limit")
-}
 
 /// `input` is the pieces' inputs plus `left_over`, and `output` is their outputs plus `so_far`.
 pub struct LookupRow {
@@ -105,7 +61,7 @@ impl LookupRows {
 
     /// These rows among those of the constraints, each near the others that have its wires.
     pub fn join(self, r1cs: &File, public: u32, wires: u32) -> Result<Circuit> {
-        let mut writer = CircuitWriter::new(relation(), public, wires)?;
+        let mut writer = CircuitWriter::new(RELATION.clone(), public, wires)?;
         let mut push = |fixed: &[Fr], cells: &[u32]| {
             let (fixed, cells): ([Fr; FIXED], Cells) = (padded(fixed), padded(cells));
             writer.push(Row { fixed: &fixed, cells: &cells })

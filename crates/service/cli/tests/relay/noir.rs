@@ -7,7 +7,7 @@ use tokio::process::Command;
 
 use crate::rig::{Rig, eventually};
 
-/// Runs a tenant's command in the rig's folder, and returns what it prints.
+/// Runs a tenant's command in the rig's folder, and returns its answer or its complaint.
 async fn run(rig: &Rig, status: i32, args: &str) -> String {
     let service = rig.cluster.tenant("tollgate").unwrap();
     let mut command = Command::new(env!("CARGO_BIN_EXE_shardproof"));
@@ -15,7 +15,10 @@ async fn run(rig: &Rig, status: i32, args: &str) -> String {
     command.arg(format!("--token={}", service.token)).env("SHARDPROOF_CACHE", rig.path("cache"));
     let output = command.current_dir(rig.path("")).output().await.unwrap();
     assert_eq!(output.status.code(), Some(status), "{args}: {output:?}");
-    String::from_utf8(output.stdout).unwrap().trim().into()
+    String::from_utf8(if status == 0 { output.stdout } else { output.stderr })
+        .unwrap()
+        .trim()
+        .into()
 }
 
 #[tokio::test]

@@ -3,7 +3,7 @@
 use std::num::Wrapping;
 
 use ark_ff::{AdditiveGroup, Field};
-use shardproof_circuit::R1csLayout;
+use shardproof_circuit::{R1csLayout, lookup_layout};
 use shardproof_relation::limits::MAX_CELLS;
 use shardproof_relation::{Node, NodeId, Relation, Ring};
 use shardproof_verifier::Fr;
@@ -31,7 +31,9 @@ impl<'a> Solver<'a> {
         let polynomials = relation.polynomials();
         let mut powers = Vec::new();
         // Shards of any other relation were cut without this, and must come out the same.
-        if R1csLayout::of(relation) == Some(R1csLayout::Quintic) {
+        if R1csLayout::of(relation) == Some(R1csLayout::Quintic)
+            || *relation == *lookup_layout::RELATION
+        {
             let degrees = polynomials.degrees_in_cells();
             powers.extend(polynomials.ids().filter_map(|id| {
                 match polynomials.nodes()[id.index()] {
