@@ -8,13 +8,13 @@ use acvm::acir::circuit::{Opcode, opcodes::BlackBoxFuncCall as Call};
 use crate::lowering::Function;
 
 /// A row that can look up, against a quintic one, in CPU times gas. See `journal/noir.md`.
-const PRICE: f64 = 4.0;
-/// The tables take about so many rows, which other work shares.
-const LEAST_ROWS: f64 = 32_768.0;
+const PRICE: f64 = 3.0;
+/// The tables take at most about so many rows.
+const TABLE_ROWS: f64 = 30_000.0;
 
 pub fn lookups_pay(functions: &[Function]) -> bool {
     let [without, with] = rows(functions, 0, &mut HashMap::new());
-    PRICE * with.max(LEAST_ROWS) < without
+    PRICE * (with + TABLE_ROWS) < without
 }
 
 /// About how many a call takes, without lookups and with them.
