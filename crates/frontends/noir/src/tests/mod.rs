@@ -2,9 +2,11 @@
 //! `SHARDPROOF_ROUNDS=50` runs so many times as many programs.
 
 mod drawn;
+mod edges;
 mod forger;
 mod maps;
 mod refusals;
+mod sorting;
 
 use std::io::Cursor;
 
@@ -17,9 +19,6 @@ use shardproof_circuit::{Circuit, Digest, R1csLayout};
 
 use self::drawn::{Draft, Kind, PARAMETERS};
 use self::forger::Constraints;
-use crate::gadgets::memory::{Access, Memory};
-use crate::gadgets::network;
-use crate::system::{Sum, System};
 use crate::{Error, Form, Program, Result, lowering::Function};
 
 const SMALL: [Kind; 6] = [
@@ -224,56 +223,6 @@ fn the_forger_exploits_a_missing_constraint_of_each_kind() {
     }
 }
 
-#[test]
-fn the_network_makes_every_order() {
-    let rng = &mut ChaCha8Rng::seed_from_u64(0);
-    for length in (0..40).flat_map(|length| [length; 30]) {
-        let targets = rand::seq::index::sample(rng, length, length).into_vec();
-        let records = targets.iter().map(|&it| [Sum::of((it as u64).into())]).collect();
-        let sorted = network::permute(&mut System::for_values(Form::R1cs), records, &targets);
-        assert!(sorted.iter().map(|it| it[0].value()).eq((0..length as u64).map(Fr::from)));
-    }
-}
-
-/// A program sorts only memories that are too large for the forger to try the switches' settings.
-#[test]
-fn no_order_of_a_sorted_memory_excuses_a_wrong_access() {
-    let rng = &mut ChaCha8Rng::seed_from_u64(0);
-    for _ in 0..300 {
-        let initial = Vec::from_iter(0..rng.random_range(1..=2i64));
-        let access = |rng: &mut ChaCha8Rng| {
-            let index = [-1, 0, 0, 0, 0, 1, 1, 2][rng.random_range(0..8)];
-            (rng.random::<bool>(), index, rng.random_range(0..2i64))
-        };
-        let accesses = Vec::from_iter((0..rng.random_range(1..=3)).map(|_| access(rng)));
-        let mut array = initial.clone();
-        let is_right = accesses.iter().all(|&(is_write, index, value): &(bool, i64, i64)| {
-            let element = array.get_mut(index as usize);
-            element.is_some_and(|it| std::mem::replace(it, value) == value || is_write)
-        });
-        let [constraints, witness] =
-            [System::for_constraints(Form::R1cs), System::for_values(Form::R1cs)].map(|mut it| {
-                let mut hint = |value: i64| it.hint(value.into());
-                let initial = initial.iter().map(|&value| hint(value)).collect();
-                let access = |&(is_write, at, value)| Access {
-                    is_write,
-                    index: hint(at),
-                    value: hint(value),
-                };
-                Memory { initial, accesses: accesses.iter().map(access).collect() }
-                    .check_sorted(&mut it);
-                it
-            });
-        let (mut file, honest) = (Cursor::new(Vec::new()), values(&witness.finish_witness()));
-        constraints.finish_r1cs(0, &mut file).unwrap();
-        let (constraints, fixed) =
-            (Constraints::read(file.get_ref()), initial.len() + 2 * accesses.len());
-        assert_eq!(constraints.hold(&honest), is_right, "{initial:?} {accesses:?}");
-        let mut forge = |_| constraints.forge(&honest, fixed + 1, rng, &mut |rng| rng.random());
-        assert!(is_right || (0..400).find_map(&mut forge).is_none(), "{initial:?} {accesses:?}");
-    }
-}
-
 /// A change here would change the verifying key of a program that someone has deployed.
 #[test]
 fn the_constraints_are_frozen() {
@@ -293,5 +242,8 @@ fn the_constraints_are_frozen() {
     };
     let small = (0..20).flat_map(|seed| [digest(seed, &SMALL, 8), digest(seed, &large[5..], 1)]);
     let all = Vec::from_iter(small.chain(large.map(|kind| digest(0, &[kind], 1))));
-    assert_eq!(Digest::of(all.as_flattened()).to_string(), "FROZEN");
+    assert_eq!(
+        Digest::of(all.as_flattened()).to_string(),
+        "3ced31acc4348261b9bb2c20d879786e84a7060b213d455bf70672efb71f886e"
+    );
 }
