@@ -163,10 +163,11 @@ impl Type {
         let number = number(value).ok_or_else(|| {
             malformed!("`{name}` must be a whole number, and in quotes if it is large")
         })?;
-        // A signed number in hexadecimal may be given as its bits.
-        let is_hex = value.as_str().is_some_and(|text| text.starts_with("0x"));
-        let least: BigInt = if is_signed && !is_hex { -&count / 2 } else { BigInt::ZERO };
-        let most = &least + &count - 1;
+        let most: BigInt = if is_signed { &count / 2 - 1 } else { &count - 1 };
+        let least: BigInt = match self {
+            Self::Field => -&most,
+            _ => &most + 1 - &count,
+        };
         ensure!(least <= number && number <= most, "`{name}` must be from {least} to {most}");
         out.push(FieldElement::from_be_bytes_reduce(&((number + &count) % count).to_bytes_be().1));
         Ok(())

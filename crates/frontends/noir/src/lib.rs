@@ -22,6 +22,7 @@ use std::fs::File;
 use std::io::{self, BufWriter, Read, Seek, Write};
 use std::path::Path;
 
+use acvm::acir::native_types::WitnessStack;
 use acvm::{FieldElement, acir::circuit};
 use base64::{Engine, prelude::BASE64_STANDARD};
 use encoding_rs::UTF_8;
@@ -60,6 +61,15 @@ impl Form {
     pub fn of(relation: &Relation) -> Self {
         if *relation == *lookup_layout::RELATION { Self::Lookups } else { Self::R1cs }
     }
+}
+
+/// Whether this is a file of `nargo execute`.
+pub fn is_witness(path: &Path) -> bool {
+    let mut start = [0; GZIP_MAGIC.len()];
+    File::open(path).and_then(|mut file| file.read_exact(&mut start)).is_ok()
+        && start == GZIP_MAGIC
+        && std::fs::read(path)
+            .is_ok_and(|it| WitnessStack::<FieldElement>::deserialize(&it).is_ok())
 }
 
 /// A compiled program that has nothing unsupported.

@@ -9,7 +9,6 @@ use shardproof_circuit::{Relation, Witness};
 use shardproof_noir::{Error, Form, Program};
 use tempfile::{NamedTempFile, TempPath};
 
-use crate::layout::LayoutOptions;
 use crate::output::{Outcome, Output};
 use crate::progress;
 
@@ -18,7 +17,7 @@ fn unreadable(path: &Path) -> String {
 }
 
 /// A file that cannot be read is left to whoever opens it next.
-fn is_program(path: &Path) -> bool {
+pub fn is_program(path: &Path) -> bool {
     path.is_file() && Program::is_at(path).unwrap_or(false)
 }
 
@@ -27,22 +26,26 @@ fn open(path: &Path) -> Result<Program> {
 }
 
 /// If `circuit` names a Noir program, it then names a .r1cs or circuit file, while the result is kept.
-pub fn lower(circuit: &mut PathBuf, layout: &LayoutOptions) -> Result<Option<TempPath>> {
+pub fn lower(circuit: &mut PathBuf, form: Option<Form>) -> Result<Option<TempPath>> {
     if !is_program(circuit) {
-        ensure!(
-            layout.form() != Some(Form::Lookups),
-            "only a Noir program has the layout `lookups`"
-        );
+        ensure!(form != Some(Form::Lookups), "only a Noir program has the layout `lookups`");
         return Ok(None);
     }
     let (program, mut file) = (open(circuit)?, NamedTempFile::new()?);
-    let written = match layout.form().unwrap_or_else(|| program.cheaper_form()) {
+    let written = match form.unwrap_or_else(|| program.cheaper_form()) {
         Form::R1cs => program.write_r1cs(&mut file),
         Form::Lookups => program.circuit_with_lookups().and_then(|it| Ok(it.write_to(&file)?)),
     };
     written.with_context(|| format!("cannot lower {}", circuit.display()))?;
     *circuit = file.path().into();
     Ok(Some(file.into_temp_path()))
+}
+
+/// For witnesses that came with no program, of which the first may be nargo's.
+pub fn check_unneeded(files: &[PathBuf]) -> Result<()> {
+    let is_nargos = files.first().is_some_and(|it| it.is_file() && shardproof_noir::is_witness(it));
+    ensure!(!is_nargos, "{} is a witness of nargo: give its --program too", files[0].display());
+    Ok(())
 }
 
 /// A file of values that its program rejects.

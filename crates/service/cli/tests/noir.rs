@@ -67,7 +67,7 @@ fn a_program_is_proved_from_its_prover_toml_and_fails_in_noirs_words() {
         json!(["3", "5", "7", "15", "125", "250", "99"])
     );
     // The call that would fail is not made.
-    folder.write_inputs(&[("\"2\"", "0"), ("true", "false")]);
+    folder.write_inputs(&[("\"2\"", "0"), ("true", "false"), ("\"0x05\"", "-5")]);
     assert_eq!(folder.prove("--input Prover.toml")[4], "26");
 
     let fails = |status, from, to: &str, parts: &[&str]| {
@@ -101,6 +101,7 @@ fn nargos_witnesses_give_the_proof_that_their_inputs_give() {
     node("circuits/noir/make.mjs", "poseidon2", &folder.path("other"), "--size 3");
     let report = folder.run(0, "inspect --circuit program.json --witness 0.gz");
     assert_eq!([&report["sampled"], &report["public_inputs"]], [&json!(true), &json!(1)]);
+    assert_eq!(report["other_layouts"][3]["layout"], "lookups");
     folder.make_keys();
     let prove = |files| (folder.prove(files), fs::read(folder.path("proof")).unwrap());
     assert_eq!(prove("--witness 0.gz --witness 1.gz"), prove("--input 0.json 1.json"));
@@ -111,13 +112,17 @@ fn nargos_witnesses_give_the_proof_that_their_inputs_give() {
     says(1, "other/0.gz", &["Cannot satisfy constraint", "main.nr:5:"]);
     fs::write(folder.path("cut.gz"), &fs::read(folder.path("0.gz")).unwrap()[..100]).unwrap();
     says(2, "cut.gz", &["cut.gz", "is cut off"]);
+    folder.says(
+        2,
+        "prove --keys keys --witness 0.gz --proof p --public q",
+        &["give its --program"],
+    );
 }
 
 #[test]
 fn a_program_of_hashes_gets_lookups_unless_a_layout_is_named() {
     let folder = Folder::new();
     node("circuits/noir/make.mjs", "keccak", folder.0.path(), "--size 2");
-    assert_eq!(folder.run(0, "inspect --circuit program.json --input 0.json")["layout"], "lookups");
     folder.make_keys();
     assert_eq!(folder.prove("--input 0.json").as_array().unwrap().len(), 4);
     let rows = |flags| {
@@ -126,6 +131,7 @@ fn a_program_of_hashes_gets_lookups_unless_a_layout_is_named() {
             .unwrap()
     };
     assert!(rows("--layout plain") > 8 * rows(""));
+    assert_eq!(folder.run(0, "inspect --circuit rows")["layout"], "lookups");
     folder.says(2, "inspect --circuit rows --layout lookups", &["only a Noir program"]);
 }
 

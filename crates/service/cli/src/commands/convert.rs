@@ -21,7 +21,7 @@ pub struct Args {
 }
 
 pub fn run(mut args: Args, output: Output) -> Result<Outcome> {
-    let lowered = noir::lower(&mut args.circuit, &args.layout)?;
+    let lowered = noir::lower(&mut args.circuit, args.layout.form())?;
     let read = if lowered.is_some() { layout::open } else { layout::convert };
     let circuit = read(&args.circuit, args.layout.choice())?;
     circuit.write_to(&args.out).with_context(|| format!("cannot write {}", args.out.display()))?;

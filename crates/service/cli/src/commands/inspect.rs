@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use shardproof_circuit::{Circuit, R1csChoice, R1csLayout, Witness};
+use shardproof_noir::Form;
 use shardproof_prover::{Forecast, Scheme, choose_stacking, log_rows, log_slots, narrowed};
 use shardproof_verifier::opening::{OpeningKey, powers};
 use shardproof_verifier::{
@@ -12,7 +13,7 @@ use shardproof_verifier::{
 
 use crate::costs::{deployment, layout_name};
 use crate::layout::{self, LayoutOptions};
-use crate::noir;
+use crate::noir::{self, Rejected};
 use crate::output::{Outcome, Output};
 use crate::size;
 
@@ -47,7 +48,7 @@ struct Report {
     witness_bytes: u64,
     #[serde(flatten)]
     chosen: Costs,
-    /// Empty unless the file is a .r1cs.
+    /// Empty unless the file is a .r1cs or a Noir program.
     other_layouts: Vec<Costs>,
 }
 
@@ -70,26 +71,49 @@ struct Costs {
     parts_to_deploy_first: usize,
 }
 
-pub fn run(mut args: Args, output: Output) -> Result<Outcome> {
+pub fn run(args: Args, output: Output) -> Result<Outcome> {
     ensure!(args.chunk_size.is_power_of_two(), "--chunk-size must be a power of two");
+    let (circuit, mut other_layouts) = match survey(&args, args.layout.form())? {
+        Ok(found) => found,
+        Err(rejected) => return rejected.report(output),
+    };
+    let chosen = other_layouts.remove(0);
+    if noir::is_program(&args.circuit) {
+        let other =
+            [Form::R1cs, Form::Lookups].into_iter().find(|&it| it != Form::of(circuit.relation()));
+        other_layouts.extend(survey(&args, other)?.into_iter().flat_map(|found| found.1));
+    }
+    let report = Report {
+        scheme: args.scheme,
+        witnesses: args.layout.witnesses,
+        sampled: args.witness.is_some(),
+        public_inputs: circuit.public_inputs(),
+        witness_bytes: Witness::file_bytes(circuit.witness_len()),
+        chosen,
+        other_layouts,
+    };
+    output.yes(&report, &report)
+}
+
+/// The chosen circuit, and its costs before those of the other layouts. `form` is for a Noir program.
+fn survey(args: &Args, form: Option<Form>) -> Result<Result<(Circuit, Vec<Costs>), Rejected>> {
     let open = |path: &PathBuf| {
         Witness::open(path).with_context(|| format!("cannot read {}", path.display()))
     };
-    let program = args.circuit.clone();
-    let lowered = noir::lower(&mut args.circuit, &args.layout)?;
+    let mut file = args.circuit.clone();
+    let lowered = noir::lower(&mut file, form)?;
     let mut sample = args.witness.as_ref().filter(|_| lowered.is_none()).map(open).transpose()?;
-    let circuit = layout::open(&args.circuit, args.layout.choice_under(args.scheme))?;
+    let circuit = layout::open(&file, args.layout.choice_under(args.scheme))?;
     if lowered.is_some() && args.witness.is_some() {
-        match noir::witnesses(&program, circuit.relation(), args.witness.as_slice(), Ok)? {
+        match noir::witnesses(&args.circuit, circuit.relation(), args.witness.as_slice(), Ok)? {
             Ok(mut only) => sample = only.pop(),
-            Err(rejected) => return rejected.report(output),
+            Err(rejected) => return Ok(Err(rejected)),
         }
     }
-    let chosen = Costs::of(&circuit, sample.as_ref(), &args)?;
-    let mut other_layouts = Vec::new();
+    let mut all = vec![Costs::of(&circuit, sample.as_ref(), args)?];
     for layout in R1csLayout::ALL.into_iter().filter(|it| it.relation() != *circuit.relation()) {
         let choice = R1csChoice::Given(layout);
-        let other = match layout::open(&args.circuit, choice) {
+        let other = match layout::open(&file, choice) {
             Ok(other) => other,
             Err(error) => {
                 tracing::warn!("the layout `{}` is left out: {error:#}", layout.name());
@@ -98,19 +122,10 @@ pub fn run(mut args: Args, output: Output) -> Result<Outcome> {
         };
         // One of our own files has only the layout that it was written in.
         if other.relation() != circuit.relation() {
-            other_layouts.push(Costs::of(&other, sample.as_ref(), &args)?);
+            all.push(Costs::of(&other, sample.as_ref(), args)?);
         }
     }
-    let report = Report {
-        scheme: args.scheme,
-        witnesses: args.layout.witnesses,
-        sampled: sample.is_some(),
-        public_inputs: circuit.public_inputs(),
-        witness_bytes: Witness::file_bytes(circuit.witness_len()),
-        chosen,
-        other_layouts,
-    };
-    output.yes(&report, &report)
+    Ok(Ok((circuit, all)))
 }
 
 impl Costs {

@@ -31,7 +31,7 @@ pub struct Args {
 pub fn run(mut args: Args, output: Output) -> Result<Outcome> {
     let unreadable = |path: &PathBuf| format!("cannot read {}", path.display());
     let setup = Setup::open(&args.srs).with_context(|| unreadable(&args.srs))?;
-    let _lowered = noir::lower(&mut args.circuit, &args.layout)?;
+    let _lowered = noir::lower(&mut args.circuit, args.layout.form())?;
     // A repeated command must find its own keys, though they are from before there was a cheaper
     // layout, or more than one slot.
     let earlier = Keys::open(&args.out).ok().map(|keys| keys.verifying);

@@ -88,6 +88,7 @@ pub fn run(mut args: Args, output: Output) -> Result<Outcome> {
             witnesses => witnesses?,
         }
     } else {
+        noir::check_unneeded(&args.witness)?;
         args.witness.iter().map(open).collect::<Result<_>>()?
     };
     let (layout, largest) = keys.layout(witnesses.len())?;

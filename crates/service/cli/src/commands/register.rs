@@ -60,7 +60,7 @@ pub struct Args {
 pub fn run(mut args: Args, output: Output) -> Result<Outcome> {
     // Keys can take minutes, so a wrong file is refused first.
     args.calculator.as_deref().map(files::read_calculator).transpose()?;
-    let _lowered = noir::lower(&mut args.circuit, &args.layout)?;
+    let _lowered = noir::lower(&mut args.circuit, args.layout.form())?;
     let (info, key) = args.service.call(async |client| {
         let (converted, witnesses) =
             to_send(&client, &args.circuit, &args.layout, args.scheme).await?;
