@@ -68,3 +68,10 @@ Nineteen mistakes were planted, one at a time, and most dropped one constraint. 
 | A call's predicate need not be a bit; SHA-256's first word need not be a word | Real gaps. `tests/edges.rs` now catches both. |
 | The first sorted record's index; its stamp | Either follows from the other and the rest. |
 | The range of the last word of SHA-256's schedule | A wrong carry there vanishes in the next sum. |
+
+## An independent review
+
+It read all of the lowering, proved eight programs of its own, and found no way to prove a false statement. It found two other faults, both fixed:
+a sum of 17,000 terms was too long for the quintic layout, and 50 functions that each called the next twice were inlined without end.
+
+Two remain. Noir's crates unpack a file with no bound on its size, on the tenant's own machine. And where damaged bytecode makes Noir's solver panic, the panic is printed before our message.

@@ -21,6 +21,9 @@ use crate::gadgets::memory::{Access, Memory};
 use crate::system::{Sum, System};
 use crate::{Result, error::ensure};
 
+/// A constraint of the quintic layout has room for three such.
+const LONGEST_SUM: usize = 1 << 12;
+
 pub type Function = Circuit<FieldElement>;
 
 /// The parameters, and then what is returned, as Noir's own prover has them.
@@ -168,11 +171,16 @@ impl Frame<'_> {
         wire
     }
 
+    fn plus(&mut self, sum: Sum, coefficient: FieldElement, witness: Witness) -> Sum {
+        let sum = if sum.most_terms() < LONGEST_SUM { sum } else { self.system.name(sum) };
+        sum + &(self.wire(witness) * coefficient.into_repr())
+    }
+
     /// As `[a, b, c]`, for `a·b + c`. Products that share a factor take one constraint together.
     fn expression(&mut self, expression: &Expression<FieldElement>) -> [Sum; 3] {
         let mut rest = &self.guard * expression.q_c.into_repr();
         for &(coefficient, witness) in &expression.linear_combinations {
-            rest = rest + &(self.wire(witness) * coefficient.into_repr());
+            rest = self.plus(rest, coefficient, witness);
         }
         let (mut uses, mut products) = (BTreeMap::new(), BTreeMap::new());
         for factor in expression.mul_terms.iter().flat_map(|&(_, a, b)| [a, b]) {
@@ -181,7 +189,7 @@ impl Frame<'_> {
         for &(coefficient, a, b) in &expression.mul_terms {
             let (shared, other) = if uses[&a] >= uses[&b] { (a, b) } else { (b, a) };
             let others = products.remove(&shared).unwrap_or(Sum::ZERO);
-            products.insert(shared, others + &(self.wire(other) * coefficient.into_repr()));
+            products.insert(shared, self.plus(others, coefficient, other));
         }
         products.into_iter().fold([Sum::ZERO, Sum::ZERO, rest], |[a, b, rest], (shared, others)| {
             [self.wire(shared), others, self.system.mul_add(&a, &b, &rest)]

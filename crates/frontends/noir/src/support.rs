@@ -5,8 +5,10 @@ use std::collections::HashSet;
 use acvm::FieldElement;
 use acvm::acir::circuit::Opcode;
 use acvm::acir::circuit::opcodes::{BlackBoxFuncCall as Call, BlockId};
+use shardproof_circuit::MAX_GATES;
 
 use crate::gadgets::{bits::MAX_BITS, poseidon2::WIDTH};
+use crate::lookups::estimate::least_rows;
 use crate::lowering::Function;
 use crate::source::Sources;
 use crate::{Error, Result, error::ensure};
@@ -37,6 +39,11 @@ pub fn check(functions: &[Function], sources: &Sources) -> Result<()> {
     ensure!(
         callers.is_empty(),
         "`#[fold]` functions that call themselves, or nest over {MAX_DEPTH} deep, are not supported"
+    );
+    let rows = least_rows(functions);
+    ensure!(
+        rows <= MAX_GATES as f64,
+        "with its calls inlined it has about {rows:.1e} rows, and over {MAX_GATES} are not supported"
     );
     Ok(())
 }

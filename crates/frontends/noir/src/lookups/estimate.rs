@@ -17,6 +17,12 @@ pub fn lookups_pay(functions: &[Function]) -> bool {
     PRICE * (with + TABLE_ROWS) < without
 }
 
+/// About how many the smaller form has.
+pub fn least_rows(functions: &[Function]) -> f64 {
+    let [without, with] = rows(functions, 0, &mut HashMap::new());
+    without.min(with)
+}
+
 /// About how many a call takes, without lookups and with them.
 fn rows(functions: &[Function], number: usize, known: &mut HashMap<usize, [f64; 2]>) -> [f64; 2] {
     if let Some(&rows) = known.get(&number) {
@@ -30,7 +36,7 @@ fn rows(functions: &[Function], number: usize, known: &mut HashMap<usize, [f64; 
         Opcode::MemoryOp { .. } => [100.0; 2],
         Opcode::MemoryInit { init, .. } => [30.0 * init.len() as f64; 2],
         Opcode::BrilligCall { .. } => [0.0; 2],
-        Opcode::Call { id, .. } => rows(functions, id.as_usize(), known),
+        Opcode::Call { id, .. } => rows(functions, id.as_usize(), known).map(|rows| rows + 1.0),
     });
     let total = each.fold([0.0; 2], |all, one| [all[0] + one[0], all[1] + one[1]]);
     *known.entry(number).or_insert(total)

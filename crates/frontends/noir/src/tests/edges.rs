@@ -1,4 +1,4 @@
-//! Single parameters that are just too large, which random programs meet too seldom.
+//! Values and sizes at a limit, which random programs meet too seldom.
 
 use std::{array, collections::BTreeMap};
 
@@ -51,4 +51,23 @@ fn the_predicate_of_a_call_is_a_bit() {
         Opcode::Call { id, inputs: vec![], outputs: vec![], predicate },
         [1, 0],
     );
+}
+
+#[test]
+fn a_sum_may_have_more_terms_than_a_quintic_constraint() {
+    let (one, all) = (FieldElement::from(1u32), (0..17_000).map(Witness));
+    let sum = acvm::acir::native_types::Expression {
+        mul_terms: all.clone().map(|it| (one, Witness(0), it)).collect(),
+        linear_combinations: all.clone().map(|it| (one, it)).collect(),
+        q_c: -FieldElement::from(34_000u32),
+    };
+    let main = Function { opcodes: vec![Opcode::AssertZero(sum)], ..Function::default() };
+    let program = program(vec![main]).unwrap();
+    let circuit = program.circuit_with_lookups().unwrap();
+    for second in [1u32, 2] {
+        let mut given = BTreeMap::from_iter(all.clone().map(|it| (it, one)));
+        given.insert(Witness(1), second.into());
+        let witness = program.assign(&[given.into()], Form::Lookups).unwrap();
+        assert_eq!(circuit.first_failure(&witness).unwrap().is_none(), second == 1);
+    }
 }

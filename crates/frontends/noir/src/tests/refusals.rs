@@ -78,6 +78,10 @@ fn malformed_memory_and_calls_are_refused() {
     refuses(call(1, vec![]), "fits no function");
     refuses(call(0, vec![X]), "fits no function");
     refuses(call(0, vec![]), "call themselves");
+    let doubling = |id| [call(id, vec![]), call(id, vec![])].concat();
+    let bodies = (1..50).map(doubling).chain([vec![]]);
+    let functions = bodies.map(|opcodes| Function { opcodes, ..Function::default() });
+    assert!(program(functions.collect()).err().unwrap().to_string().contains("about 1.1e15 rows"));
 }
 
 #[test]
