@@ -25,6 +25,7 @@ mod examiner;
 #[cfg(feature = "fixture")]
 pub mod fixture;
 mod forecast;
+mod fused;
 mod gates;
 mod grid;
 mod helper;

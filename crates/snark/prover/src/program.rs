@@ -23,10 +23,20 @@ impl Operator {
 }
 
 /// Where an operand is.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Slot {
     Input(u32),
     Register(u32),
+}
+
+impl Slot {
+    #[inline(always)]
+    pub fn read<'a, T>(self, inputs: &'a [T], registers: &'a [T]) -> &'a T {
+        match self {
+            Self::Input(index) => &inputs[index as usize],
+            Self::Register(index) => &registers[index as usize],
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -76,7 +86,7 @@ impl<T: Ring + Copy> Machine<T> {
     #[inline(always)]
     pub fn run(&mut self, inputs: &[T]) {
         for &Instruction { operator, operands: [a, b], register } in &self.instructions {
-            let (a, b) = (self.read(a, inputs), self.read(b, inputs));
+            let (a, b) = (a.read(inputs, &self.registers), b.read(inputs, &self.registers));
             // Each arm loads its own operands, so that they go straight into the arithmetic.
             self.registers[register as usize] = match operator {
                 Operator::Add => *a + *b,
@@ -89,14 +99,6 @@ impl<T: Ring + Copy> Machine<T> {
     /// One result of the last run, which had these inputs.
     #[inline(always)]
     pub fn output(&self, index: usize, inputs: &[T]) -> T {
-        *self.read(self.outputs[index], inputs)
-    }
-
-    #[inline(always)]
-    fn read<'b>(&'b self, slot: Slot, inputs: &'b [T]) -> &'b T {
-        match slot {
-            Slot::Input(index) => &inputs[index as usize],
-            Slot::Register(index) => &self.registers[index as usize],
-        }
+        *self.outputs[index].read(inputs, &self.registers)
     }
 }

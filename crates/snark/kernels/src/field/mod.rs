@@ -31,6 +31,18 @@ pub(crate) type Words = [u64; 4];
 /// No kernel has more lanes than this.
 pub const MAX_LANES: usize = 16;
 
+/// So many products at most can share one reduction.
+pub const MAX_PRODUCTS: usize = 5;
+
+/// A term of [`Packed::sum_of_products`].
+#[derive(Clone, Copy, Debug)]
+pub struct Product<T> {
+    /// What is multiplied.
+    pub factors: [T; 2],
+    /// Whether the product is subtracted.
+    pub negated: bool,
+}
+
 /// BN254's scalar field or its base field.
 pub trait Field: PrimeField + Montgomery {}
 
@@ -108,6 +120,20 @@ pub trait Packed<F: Field = ark_bn254::Fr>:
 
     /// Of each lane.
     fn square(self) -> Self;
+
+    /// One reduction serves all the terms, so each after the first costs about half a product.
+    ///
+    /// # Panics
+    /// A kernel may, if there are more than [`MAX_PRODUCTS`].
+    #[inline(always)]
+    fn sum_of_products(terms: &[Product<&Self>]) -> Self {
+        let mut sum = Self::zero();
+        for &Product { factors: [a, b], negated } in terms {
+            let product = *a * *b;
+            sum = if negated { sum - product } else { sum + product };
+        }
+        sum
+    }
 
     /// Bit `i` is set if lane `i` is zero.
     fn zeros(self) -> u32;

@@ -97,7 +97,7 @@ with_features! {
 
     /// Takes off the multiple of `p` that is nearest by the top limb, which leaves at most `0.501p`.
     /// A sum of `n ≤ 3` tight integers loses at most `n·p`, so its limbs are then at most `2n·u`.
-    fn centre<F: Field>(x: Limbs) -> Limbs {
+    pub fn centre<F: Field>(x: Limbs) -> Limbs {
         plus_multiple::<F>(x, doubles::nearest(x[4], const { 1.0 / modulus(F::P)[4] }), -1.0)
     }
 

@@ -16,7 +16,7 @@ use super::doubles::{
     Doubles, RADIX, add, align_spills, each, fused, pin, splat, split, sub, with_features,
 };
 use super::limbs::{self, Limbs};
-use crate::field::Field;
+use crate::field::{Field, MAX_PRODUCTS};
 
 const MIDDLE: f64 = (3.0 + 1.0 / 64.0) * RADIX * RADIX;
 
@@ -97,7 +97,7 @@ macro_rules! reduce {
 
 /// Only the fourth column's total can pass `2^104`, at its last product: `1.5u + 3u + 2u`.
 /// The fifth is the largest, with `2u` from below and `5u` of its own, and needs two totals.
-macro_rules! mul {
+macro_rules! columns {
     ($a:expr, $b:expr) => {{
         let (a, b): (&Limbs, &Limbs) = ($a, $b);
         let (t0, high) = column!(splat(-0.0); a[0], b[0]);
@@ -110,7 +110,7 @@ macro_rules! mul {
         let (t6, high) = column!(high; a[2], b[4]; a[3], b[3]; a[4], b[2]);
         let (t7, high) = column!(high; a[3], b[4]; a[4], b[3]);
         let (t8, t9) = column!(high; a[4], b[4]);
-        reduce!([t0, t1, t2, t3, t4, t5, t6, t7, t8, t9])
+        [t0, t1, t2, t3, t4, t5, t6, t7, t8, t9]
     }};
 }
 
@@ -125,11 +125,35 @@ with_features! {
     }
 
     pub fn mul<F: Field>(a: &Limbs, b: &Limbs) -> Limbs {
-        mul!(a, b)
+        reduce!(columns!(a, b))
     }
 
     pub fn scale<F: Field>(a: &mut Limbs, b: &Limbs) {
-        *a = mul!(&*a, b);
+        *a = reduce!(columns!(&*a, b));
+    }
+
+    /// `Σ ±a·b`. A product's columns are carried before they are added, which leaves each at most
+    /// `u + 4`, so five terms fit the reduction. They end at most `(5 · 0.387 + 0.502) p < 3p`.
+    pub fn sum<'a, F: Field>(
+        terms: impl ExactSizeIterator<Item = (&'a Limbs, &'a Limbs, bool)>,
+    ) -> Limbs {
+        assert!(terms.len() <= MAX_PRODUCTS);
+        let mut t = [splat(0.0); 10];
+        for (a, b, negated) in terms {
+            let (own, sign) = (columns!(a, b), splat(if negated { -1.0 } else { 1.0 }));
+            t[0] = fused(sign, own[0], t[0]);
+            let mut carry = splat(-0.0);
+            let _: [(); 8] = each!(i in [1, 2, 3, 4, 5, 6, 7, 8] => {
+                let (digit, over) = split(own[i]);
+                t[i] = pin(fused(sign, add(digit, std::mem::replace(&mut carry, over)), t[i]));
+            });
+            t[9] = fused(sign, add(own[9], carry), t[9]);
+        }
+        for i in [0, 8] {
+            let (digit, over) = split(t[i]);
+            (t[i], t[i + 1]) = (digit, add(t[i + 1], over));
+        }
+        limbs::carry(limbs::centre::<F>(reduce!(t)))
     }
 
     /// Its totals are those of `mul`, with fewer low parts.

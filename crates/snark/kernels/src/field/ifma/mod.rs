@@ -15,7 +15,7 @@ use std::{
 };
 
 use super::vector::{detected, to_vector, to_words};
-use super::{Field, Packed, Raw, Words, derive_operators};
+use super::{Field, Packed, Product, Raw, Words, derive_operators};
 use crate::Pass;
 use limbs::Limbs;
 
@@ -168,6 +168,12 @@ impl<F: Field> Packed<F> for Ifma<F> {
     #[inline(always)]
     fn square(self) -> Self {
         Self(detected!(product::square::<F>, self.0), PhantomData)
+    }
+
+    #[inline(always)]
+    fn sum_of_products(terms: &[Product<&Self>]) -> Self {
+        let terms = terms.iter().map(|&Product { factors: [a, b], negated }| (&a.0, &b.0, negated));
+        Self(detected!(product::sum::<F>, terms), PhantomData)
     }
 
     #[inline(always)]

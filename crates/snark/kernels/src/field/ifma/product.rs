@@ -9,7 +9,7 @@
 use std::arch::x86_64::*;
 
 use super::limbs::{Limbs, MASK, carry, loose_difference, loose_sum, modulus, reduce};
-use crate::field::Field;
+use crate::field::{Field, MAX_PRODUCTS};
 
 type Halves = [Limbs; 2];
 
@@ -174,4 +174,35 @@ pub(super) fn advance<F: Field>(start: Halves, slope: Halves, from: Halves, to: 
         product(sixteen_steps::<F>(from[1], to[1]), slope[1])
     );
     [reduce::<F>(loose_sum(low, start[0])), reduce::<F>(loose_sum(high, start[1]))]
+}
+
+/// `Σ ±a·b`, with `2p − a` for `−a`. Five terms give less than `(5 · 4 / 5.28 + 1) p < 4.8p`, and
+/// with the reduction's own at most 54 parts below `2^52` in a column.
+#[inline]
+#[target_feature(enable = "avx512f,avx512ifma")]
+pub(super) fn sum<'a, F: Field>(
+    terms: impl ExactSizeIterator<Item = (&'a Halves, &'a Halves, bool)>,
+) -> Halves {
+    assert!(terms.len() <= MAX_PRODUCTS);
+    let zero = _mm512_setzero_si512();
+    let (mut low, mut high) = ([zero; 10], [zero; 10]);
+    for (a, b, negated) in terms {
+        macro_rules! add_to {
+            ($columns:ident, $half:literal) => {
+                let a = match negated {
+                    true => sixteen_steps::<F>(a[$half], [zero; 5]),
+                    false => shifted::<4, 48>(a[$half]),
+                };
+                unrolled!(i => {
+                    for j in 0..5 {
+                        accumulate(&mut $columns, i + j, a[j], b[$half][i]);
+                    }
+                });
+            };
+        }
+        add_to!(low, 0);
+        add_to!(high, 1);
+    }
+    let (low, high) = montgomery!(low, high);
+    [reduce::<F>(low), reduce::<F>(high)]
 }
