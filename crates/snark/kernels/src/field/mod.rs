@@ -54,6 +54,8 @@ pub trait Montgomery {
     const P: Words;
     /// `-1/p mod 2^64`.
     const MINUS_INVERSE: u64;
+    /// `2^256 mod p`, which represents 1.
+    const R: Words;
     /// `2^512 mod p`. Multiplying by it takes an integer to its representation.
     const R_SQUARED: Words;
 
@@ -64,6 +66,7 @@ pub trait Montgomery {
 impl<C: MontConfig<4>> Montgomery for Fp256<MontBackend<C, 4>> {
     const P: Words = C::MODULUS.0;
     const MINUS_INVERSE: u64 = C::INV;
+    const R: Words = C::R.0;
     const R_SQUARED: Words = C::R2.0;
 
     #[inline(always)]
@@ -81,6 +84,9 @@ impl<C: MontConfig<4>> Montgomery for Fp256<MontBackend<C, 4>> {
 pub trait Raw: Copy + Add<Output = Self> + Sub<Output = Self> + Mul<Output = Self> {
     /// Lane `i` is `words(i)`, which must be below `2p`.
     fn read<'a>(words: impl Fn(usize) -> &'a Words) -> Self;
+
+    /// Lane `i` is the element `value(i)`, which must be below `2^32` in size.
+    fn from_short_integers(value: impl Fn(usize) -> i64) -> Self;
 
     /// Hands each lane to `sink`, as an integer below `2p`.
     fn write(self, sink: impl FnMut(usize, Words));
@@ -115,8 +121,20 @@ pub trait Packed<F: Field = ark_bn254::Fr>:
     /// A power of two, at most [`MAX_LANES`].
     const LANES: usize;
 
-    /// Lane `i` is the integer `value(i)`. Costs about one multiplication.
-    fn from_integers(value: impl Fn(usize) -> i64) -> Self;
+    /// Lane `i` is the integer `value(i)`. Integers of 32 bits cost about a third of a product.
+    #[inline(always)]
+    fn from_integers(value: impl Fn(usize) -> i64) -> Self {
+        let (mut values, mut sizes) = ([0; MAX_LANES], 0);
+        for (lane, own) in values[..Self::LANES].iter_mut().enumerate() {
+            *own = value(lane);
+            sizes |= own.unsigned_abs();
+        }
+        if sizes >> 32 == 0 {
+            Self::from_short_integers(|lane| values[lane])
+        } else {
+            from_long_integers(values)
+        }
+    }
 
     /// Of each lane.
     fn square(self) -> Self;
@@ -226,6 +244,12 @@ pub trait Packed<F: Field = ark_bn254::Fr>:
         self.store(&mut lanes);
         lanes[..Self::LANES].iter().sum()
     }
+}
+
+#[cold]
+fn from_long_integers<F: Field, P: Packed<F>>(values: [i64; MAX_LANES]) -> P {
+    let high = P::from_short_integers(|lane| values[lane] >> 32) * P::splat(F::from(1_u64 << 32));
+    high + P::from_short_integers(|lane| values[lane] & i64::from(u32::MAX))
 }
 
 #[cold]

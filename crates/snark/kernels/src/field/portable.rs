@@ -121,6 +121,13 @@ impl<F: Field> Raw for Portable<F> {
     }
 
     #[inline(always)]
+    fn from_short_integers(value: impl Fn(usize) -> i64) -> Self {
+        let value = value(0);
+        let magnitude = Self::new(F::R_SQUARED) * Self::new([value.unsigned_abs(), 0, 0, 0]);
+        Self::select(u32::from(value < 0), -magnitude, magnitude)
+    }
+
+    #[inline(always)]
     fn write(self, mut sink: impl FnMut(usize, Words)) {
         sink(0, self.0);
     }
@@ -159,13 +166,6 @@ impl<F: Field> Raw for Portable<F> {
 
 impl<F: Field> Packed<F> for Portable<F> {
     const LANES: usize = 1;
-
-    #[inline(always)]
-    fn from_integers(value: impl Fn(usize) -> i64) -> Self {
-        let value = value(0);
-        let magnitude = Self::new(F::R_SQUARED) * Self::new([value.unsigned_abs(), 0, 0, 0]);
-        Self::select(u32::from(value < 0), -magnitude, magnitude)
-    }
 
     #[inline(always)]
     fn square(self) -> Self {

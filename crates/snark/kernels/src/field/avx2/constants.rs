@@ -58,3 +58,8 @@ pub const fn half_of_one_minus(p: Words) -> [f64; 5] {
 pub const fn modulus(p: Words) -> [f64; 5] {
     limbs(digits(p))
 }
+
+/// How a register holds the `words` of an element: at most `p/2` in size.
+pub const fn half_of(words: Words, p: Words) -> [f64; 5] {
+    limbs(halve(digits(words), digits(p)))
+}

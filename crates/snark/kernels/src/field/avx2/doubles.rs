@@ -38,6 +38,15 @@ with_features! {
         [_mm256_set1_pd(value); 2]
     }
 
+    /// From integers below `2^51` in size.
+    pub fn from_integers(values: [__m256i; 2]) -> Doubles {
+        let shift = _mm256_set1_pd(3.0 * RADIX);
+        each!(half h => {
+            let shifted = _mm256_add_epi64(values[h], _mm256_castpd_si256(shift));
+            _mm256_sub_pd(_mm256_castsi256_pd(shifted), shift)
+        })
+    }
+
     /// `x`, computed here and no later. Left alone, the compiler finishes one half before it starts
     /// the other, spills what it has begun early, and a product takes two fifths longer.
     pub fn pin([mut low, mut high]: Doubles) -> Doubles {

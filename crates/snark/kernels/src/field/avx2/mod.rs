@@ -79,6 +79,12 @@ impl<F: Field> Raw for Avx2<F> {
     }
 
     #[inline(always)]
+    fn from_short_integers(value: impl Fn(usize) -> i64) -> Self {
+        let values = each!(half h => to_vector(each!(i in [0, 1, 2, 3] => value(4 * h + i) as u64)));
+        Self(detected!(product::of_integers::<F>, values), PhantomData)
+    }
+
+    #[inline(always)]
     fn write(self, mut sink: impl FnMut(usize, Words)) {
         let rows = detected!(limbs::to_rows::<F>, self.0);
         for (lane, row) in rows.as_flattened().iter().enumerate() {
@@ -123,19 +129,6 @@ impl<F: Field> Raw for Avx2<F> {
 
 impl<F: Field> Packed<F> for Avx2<F> {
     const LANES: usize = 8;
-
-    #[inline(always)]
-    fn from_integers(value: impl Fn(usize) -> i64) -> Self {
-        let (mut magnitudes, mut negative) = ([[0; 4]; 8], 0);
-        for (lane, magnitude) in magnitudes.iter_mut().enumerate() {
-            let value = value(lane);
-            magnitude[0] = value.unsigned_abs();
-            negative |= u32::from(value < 0) << lane;
-        }
-        let magnitudes =
-            Self::read(|_| const { &F::R_SQUARED }) * Self::read(|lane| &magnitudes[lane]);
-        Self::zero().plus_or_minus(!negative, magnitudes)
-    }
 
     #[inline(always)]
     fn square(self) -> Self {

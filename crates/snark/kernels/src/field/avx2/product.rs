@@ -11,9 +11,11 @@
 //! above. Should it rise further it is a multiple of `2^52`, which only lets that `low` reach `2u`.
 #![deny(unsafe_code)]
 
-use super::constants::{inverse_power, modulus, signed_digit};
+use std::arch::x86_64::__m256i;
+
+use super::constants::{half_of, inverse_power, modulus, signed_digit};
 use super::doubles::{
-    Doubles, RADIX, add, align_spills, each, fused, pin, splat, split, sub, with_features,
+    Doubles, RADIX, add, align_spills, each, from_integers, fused, nearest, pin, splat, split, sub, with_features,
 };
 use super::limbs::{self, Limbs};
 use crate::field::{Field, MAX_PRODUCTS};
@@ -154,6 +156,21 @@ with_features! {
             (t[i], t[i + 1]) = (digit, add(t[i + 1], over));
         }
         limbs::carry(limbs::centre::<F>(reduce!(t)))
+    }
+
+    /// The elements `v`, for `|v| < 2^32`. The top limbs give the nearest multiple of `p` to within
+    /// `2^−16`, so at most `0.501p` is left, and its sixth column fits into the fifth exactly.
+    pub fn of_integers<F: Field>(values: [__m256i; 2]) -> Limbs {
+        let (one, p) = const { (half_of(F::R, F::P), modulus(F::P)) };
+        let v = from_integers(values);
+        let (q, mut high) = (nearest(v, -one[4] / p[4]), splat(-0.0));
+        let mut t = each!(limb i => {
+            let low;
+            (low, high) = column!(high; v, splat(one[i]); q, splat(p[i]));
+            low
+        });
+        t[4] = fused(high, splat(RADIX), t[4]);
+        limbs::carry(t)
     }
 
     /// Its totals are those of `mul`, with fewer low parts.

@@ -12,7 +12,7 @@ pub(super) type Limbs = [__m512i; 5];
 
 pub(super) const MASK: i64 = (1 << 52) - 1;
 
-const fn split(w: Words) -> [i64; 5] {
+pub(super) const fn split(w: Words) -> [i64; 5] {
     [
         w[0] as i64 & MASK,
         (w[0] >> 52 | w[1] << 12) as i64 & MASK,
@@ -47,7 +47,7 @@ pub(super) fn call<T>(body: impl FnOnce() -> T) -> T {
 
 #[inline]
 #[target_feature(enable = "avx512f")]
-fn vector(v: &[i64]) -> __m512i {
+pub(super) fn vector(v: &[i64]) -> __m512i {
     _mm512_setr_epi64(v[0], v[1], v[2], v[3], v[4], v[5], v[6], v[7])
 }
 
@@ -159,15 +159,6 @@ pub(super) fn select(mask: u8, set: Limbs, mut clear: Limbs) -> Limbs {
         clear[i] = _mm512_mask_blend_epi64(mask, clear[i], set[i]);
     }
     clear
-}
-
-/// `p + value`, which is positive.
-#[inline]
-#[target_feature(enable = "avx512f")]
-pub(super) fn from_integers<F: Field>(values: [i64; 8]) -> Limbs {
-    let (values, zero) = (vector(&values), _mm512_setzero_si512());
-    let signed = [low_52(values), _mm512_srai_epi64::<52>(values), zero, zero, zero];
-    carry(loose_sum(signed, modulus::<F>()))
 }
 
 /// Two rows side by side.

@@ -111,6 +111,14 @@ impl<F: Field> Raw for Ifma<F> {
     }
 
     #[inline(always)]
+    fn from_short_integers(value: impl Fn(usize) -> i64) -> Self {
+        by_halves!(h => {
+            let values = each_lane(h, &value);
+            detected!(product::of_integers::<F>, values)
+        })
+    }
+
+    #[inline(always)]
     fn write(self, mut sink: impl FnMut(usize, Words)) {
         for half in 0..2 {
             let rows = detected!(limbs::to_rows, self.0[half]);
@@ -155,15 +163,6 @@ impl<F: Field> Raw for Ifma<F> {
 
 impl<F: Field> Packed<F> for Ifma<F> {
     const LANES: usize = 16;
-
-    #[inline(always)]
-    fn from_integers(value: impl Fn(usize) -> i64) -> Self {
-        let integers: Self = by_halves!(h => {
-            let values = each_lane(h, &value);
-            detected!(limbs::from_integers::<F>, values)
-        });
-        Self::read(|_| const { &F::R_SQUARED }) * integers
-    }
 
     #[inline(always)]
     fn square(self) -> Self {

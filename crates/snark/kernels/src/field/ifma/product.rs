@@ -8,7 +8,7 @@
 
 use std::arch::x86_64::*;
 
-use super::limbs::{Limbs, MASK, carry, loose_difference, loose_sum, modulus, reduce};
+use super::limbs::{Limbs, MASK, carry, loose_difference, loose_sum, modulus, reduce, select, split, vector};
 use crate::field::{Field, MAX_PRODUCTS};
 
 type Halves = [Limbs; 2];
@@ -205,4 +205,26 @@ pub(super) fn sum<'a, F: Field>(
     }
     let (low, high) = montgomery!(low, high);
     [reduce::<F>(low), reduce::<F>(high)]
+}
+
+/// The elements `v`, for `|v| < 2^32`, as `±(|v|·R − q·p)`.
+///
+/// The top limbs give `R / p` to within `2^−44`, and so a `q` that leaves between `−0.01p` and `1.01p`.
+/// The sixth column then fits into the fifth, where sums that wrap on the way do no harm.
+#[inline]
+#[target_feature(enable = "avx512f,avx512ifma")]
+pub(super) fn of_integers<F: Field>(values: [i64; 8]) -> Limbs {
+    let (values, zero) = (vector(&values), _mm512_setzero_si512());
+    let (one, p, size) = (const { split(F::R) }, modulus::<F>(), _mm512_abs_epi64(values));
+    let ratio = const { (((split(F::R)[4] as i128) << 52) / split(F::P)[4] as i128) as i64 };
+    let q = _mm512_madd52hi_epu64(zero, size, _mm512_set1_epi64(ratio));
+    let (mut a, mut b) = ([zero; 10], [zero; 10]);
+    unrolled!(i => {
+        accumulate(&mut a, i, size, _mm512_set1_epi64(one[i]));
+        accumulate(&mut b, i, q, p[i]);
+    });
+    let top = _mm512_add_epi64(a[4], _mm512_slli_epi64::<52>(_mm512_sub_epi64(a[5], b[5])));
+    let rest = loose_difference([a[0], a[1], a[2], a[3], top], [b[0], b[1], b[2], b[3], b[4]]);
+    let negative = _mm512_cmplt_epi64_mask(values, zero);
+    reduce::<F>(select(negative, loose_difference([zero; 5], rest), rest))
 }
