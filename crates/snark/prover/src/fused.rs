@@ -1,6 +1,7 @@
 //! A [`Program`] for vectors, in which products that are only added together share one reduction.
 
 use shardproof_kernels::{MAX_PRODUCTS, Packed, Product};
+use shardproof_verifier::Fr;
 
 use crate::program::{Instruction, Operator, Program, Slot};
 
@@ -25,7 +26,7 @@ impl Operation {
 #[derive(Clone)]
 pub(crate) struct Fused {
     /// The registers as they start.
-    registers: Vec<shardproof_verifier::Fr>,
+    registers: Vec<Fr>,
     /// Each with the register that it writes.
     operations: Vec<(Operation, u32)>,
     outputs: Vec<Slot>,
@@ -172,11 +173,7 @@ pub(crate) struct VectorMachine<'a, P> {
 impl<'a, P: Packed> VectorMachine<'a, P> {
     #[inline(always)]
     pub fn new(program: &'a Fused) -> Self {
-        let mut registers = Vec::with_capacity(program.registers.len());
-        for &value in &program.registers {
-            registers.push(P::splat(value));
-        }
-        Self { program, registers }
+        Self { program, registers: splat_all(&program.registers) }
     }
 
     #[inline(always)]
@@ -213,4 +210,24 @@ impl<'a, P: Packed> VectorMachine<'a, P> {
     pub fn output(&self, index: usize, inputs: &[P]) -> P {
         *self.program.outputs[index].read(inputs, &self.registers)
     }
+}
+
+/// Each value in every lane of a vector.
+#[inline(always)]
+pub(crate) fn splat_all<P: Packed>(values: &[Fr]) -> Vec<P> {
+    let mut vectors = Vec::with_capacity(values.len());
+    for &value in values {
+        vectors.push(P::splat(value));
+    }
+    vectors
+}
+
+/// `Σ weights[i]·value(i)`, for one to [`MAX_PRODUCTS`] weights.
+#[inline(always)]
+pub(crate) fn weighted_sum<'a, P: Packed>(weights: &'a [P], value: impl Fn(usize) -> &'a P) -> P {
+    let mut terms = [Product { factors: [&weights[0]; 2], negated: false }; MAX_PRODUCTS];
+    for (at, weight) in weights.iter().enumerate() {
+        terms[at].factors = [weight, value(at)];
+    }
+    P::sum_of_products(&terms[..weights.len()])
 }

@@ -10,6 +10,7 @@ use rayon::prelude::*;
 use shardproof_kernels::{Kernel, Packed, Pass, checkpoint};
 use shardproof_verifier::{Fr, GateChallenges, interpolate};
 
+use crate::fused::splat_all;
 use crate::monomials::Monomials;
 use crate::multilinear::{GRAIN, eq_at, eq_table};
 use crate::table::Table;
@@ -210,10 +211,7 @@ impl Pass for Combine<'_> {
 
     #[inline(always)]
     fn run<P: Packed>(self) {
-        let mut weights = Vec::with_capacity(self.weights.len());
-        for &weight in self.weights {
-            weights.push(P::splat(weight));
-        }
+        let weights = splat_all::<P>(self.weights);
         for (at, out) in (self.first..).step_by(P::LANES).zip(self.out.chunks_mut(P::LANES)) {
             let mut sum = P::zero();
             for (list, &weight) in self.lists.iter().zip(&weights) {
