@@ -41,14 +41,14 @@ pub(super) struct Terms {
     /// Bits of two's complement that hold every one of them.
     pub bits: usize,
     /// Where each stood in the list.
-    indices: Vec<u32>,
+    pub indices: Vec<u32>,
     /// Twice each integer, which supplies bit −1. Word by word, since a window reads two at most.
     doubled: Vec<Vec<u64>>,
 }
 
 impl Terms {
     #[inline(always)]
-    fn pick(integers: &[Words], indices: &[u32]) -> Self {
+    pub fn pick(integers: &[Words], indices: &[u32]) -> Self {
         let picked = || indices.iter().map(|&index| &integers[index as usize]);
         let mut magnitudes = BigInt([0; 4]);
         for integer in picked() {

@@ -6,6 +6,7 @@ mod chains;
 mod digits;
 mod encoding;
 mod fixed_base;
+mod halves;
 mod list;
 mod msm;
 mod point;

@@ -14,6 +14,7 @@ use rayon::prelude::*;
 use super::{
     chains::Handle,
     digits::{Recode, Terms, Window},
+    halves::{SplitPoints, SplitScalars},
     point::Point,
     sums::{Term, sum_by_key},
 };
@@ -36,6 +37,12 @@ const BUCKETS_A_TASK: usize = 1 << 14;
 /// in each window.
 const LONGEST_PIECE: usize = 1 << 18;
 
+/// With more, reading twice as many points at random costs what the buckets save.
+const MOST_TERMS_SPLIT: usize = 1 << 13;
+
+/// The two halves of a shorter scalar have more bits than it has.
+const FEWEST_BITS_SPLIT: usize = 240;
+
 pub(super) fn msm(kernel: Kernel, points: &[Point], scalars: &[Fr]) -> G1Projective {
     let pieces = points.par_chunks(LONGEST_PIECE).zip(scalars.par_chunks(LONGEST_PIECE));
     pieces.map(|(points, scalars)| sum_piece(kernel, points, scalars)).sum()
@@ -47,7 +54,26 @@ fn sum_piece(kernel: Kernel, points: &[Point], scalars: &[Fr]) -> G1Projective {
     };
     let (short, long): (Vec<Block>, Vec<Block>) =
         scalars.par_chunks(BLOCK).enumerate().map::<_, (Block, Block)>(recode).unzip();
-    sum_class(kernel, points, &short) + sum_class(kernel, points, &long)
+    sum_class(kernel, points, &short) + sum_long(kernel, points, scalars, &long)
+}
+
+/// Each term is split into [halves](super::halves), where that is faster.
+fn sum_long(kernel: Kernel, points: &[Point], scalars: &[Fr], blocks: &[Block]) -> G1Projective {
+    let terms: usize = blocks.iter().map(|block| block.terms.len()).sum();
+    if terms > MOST_TERMS_SPLIT || blocks.iter().all(|block| block.terms.bits < FEWEST_BITS_SPLIT) {
+        return sum_class(kernel, points, blocks);
+    }
+    let (mut pairs, mut firsts) = (Vec::with_capacity(terms), Vec::new());
+    for Block { first, terms: Terms { indices, .. } } in blocks {
+        firsts.push(2 * pairs.len());
+        kernel.run(SplitPoints { points: &points[*first..], indices, pairs: &mut pairs });
+    }
+    let split = |(block, first): (&Block, usize)| {
+        let (scalars, indices) = (&scalars[block.first..], &block.terms.indices);
+        Block { first, terms: kernel.run(SplitScalars { scalars, indices }) }
+    };
+    let blocks: Vec<_> = blocks.par_iter().zip(firsts).map(split).collect();
+    sum_class(kernel, pairs.as_flattened(), &blocks)
 }
 
 struct Block {
