@@ -43,7 +43,9 @@ fn main() -> Result<(), Box<dyn Error>> {
     let (log_chunk, circuit) = (log_chunk.parse()?, Circuit::open(circuit)?);
     let job = match &witnesses.iter().map(Witness::open).collect::<Result<Vec<_>, _>>()?[..] {
         [one] => Fixture::new(&circuit, one, log_chunk),
-        all => Fixture::stacked(&circuit, all, all.len().next_power_of_two().ilog2() as u8, log_chunk),
+        all => {
+            Fixture::stacked(&circuit, all, all.len().next_power_of_two().ilog2() as u8, log_chunk)
+        }
     };
     let thread = rayon::ThreadPoolBuilder::new().num_threads(1).thread_name(|_| "timed".into());
     let runs = thread.build()?.install(|| [(); RUNS].map(|()| prove(&job)));

@@ -48,7 +48,8 @@ impl From<Slot> for Pending {
 impl Fused {
     pub fn new(program: &Program) -> Self {
         let registers = program.registers.clone();
-        let mut held = Vec::from_iter((0..registers.len() as u32).map(|at| Slot::Register(at).into()));
+        let mut held =
+            Vec::from_iter((0..registers.len() as u32).map(|at| Slot::Register(at).into()));
         let value = |held: &[Pending], slot| match slot {
             Slot::Input(_) => slot.into(),
             Slot::Register(at) => held[at as usize].clone(),
@@ -195,7 +196,9 @@ impl<'a, P: Packed> VectorMachine<'a, P> {
                     _ => {
                         let spare = Product { factors: [&self.registers[at]; 2], negated: false };
                         let mut own = [spare; MAX_PRODUCTS];
-                        for (own, &Product { factors: [a, b], negated }) in own.iter_mut().zip(terms) {
+                        for (own, &Product { factors: [a, b], negated }) in
+                            own.iter_mut().zip(terms)
+                        {
                             *own = Product { factors: [read(a), read(b)], negated };
                         }
                         self.registers[at] = P::sum_of_products(&own[..terms.len()]);

@@ -13,7 +13,8 @@ pub(crate) fn failures(shard: &Shard, values: &[Fr]) -> impl Iterator<Item = u32
     let graph = Graph::default();
     let (row, polynomials) = graph.row(&shard.relation);
     let gates: Vec<_> = shard.relation.gates().iter().map(|g| polynomials[g.polynomial]).collect();
-    let (program, all) = (Fused::new(&graph.compile(&row, &gates)), Vec::from_iter(0..shard.rows() as u32));
+    let (program, all) =
+        (Fused::new(&graph.compile(&row, &gates)), Vec::from_iter(0..shard.rows() as u32));
     let mut next = 0;
     std::iter::from_fn(move || {
         let rows = WitnessRows { shard, values, rows: &all[next..] };
@@ -31,8 +32,7 @@ impl Pass for FirstFailure<'_> {
     #[inline(always)]
     fn run<P: Packed>(self) -> Option<usize> {
         let Self(rows, program) = self;
-        let (mut machine, mut row) =
-            (VectorMachine::new(program), vec![P::zero(); rows.width()]);
+        let (mut machine, mut row) = (VectorMachine::new(program), vec![P::zero(); rows.width()]);
         for first in (0..rows.count()).step_by(P::LANES) {
             rows.load(first, 1, &mut row);
             machine.run(&row);

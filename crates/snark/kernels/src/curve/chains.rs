@@ -144,7 +144,7 @@ impl<P: Packed<Fq>> Batch<'_, P> {
                 fetch(points, row, later, P::LANES);
             }
             if first < row.len() {
-                group.draw_line(Points::read(points, &row[first..]), law, &mut product);
+                group.draw_line(points, &row[first..], law, &mut product);
             }
         }
         product
@@ -237,12 +237,27 @@ impl<P: Packed<Fq>> Group<P> {
 
     /// Multiplies `product` by the run. It may be repeated with another law.
     #[inline(always)]
-    fn draw_line(&mut self, next: Points<P>, law: Law, product: &mut P) {
-        let sum = &mut self.sum;
+    fn draw_line(&mut self, points: &[Point], handles: &[Handle], law: Law, product: &mut P) {
+        let (sum, next) = (&mut self.sum, Points::<P>::read(points, handles));
         (self.idle, self.left_empty) = (sum.empty | next.empty, sum.empty & next.empty);
         self.x2 = next.x;
         self.run = sum.x - next.x;
         self.rise = sum.y.plus_or_minus(sum.negated ^ next.negated, next.y);
+        if self.idle != 0 || law == Law::ChordOrTangent {
+            // Inline, the rare cases make the usual one copy every operand.
+            P::out_of_line(
+                #[inline(always)]
+                || self.mend_line(Points::read(points, handles), law),
+            );
+        }
+        self.rise.scale(product);
+        product.scale(&self.run);
+    }
+
+    /// For the lanes in which the line is not a chord.
+    #[inline(always)]
+    fn mend_line(&mut self, next: Points<P>, law: Law) {
+        let sum = &mut self.sum;
         if sum.empty != 0 {
             sum.x = P::select(sum.empty, next.x, sum.x);
             sum.y = P::select(sum.empty, next.y, sum.y);
@@ -260,8 +275,6 @@ impl<P: Packed<Fq>> Group<P> {
             self.run = P::select(self.idle, P::one(), self.run);
             self.x2 = P::select(self.idle, -sum.x.double(), self.x2);
         }
-        self.rise.scale(product);
-        product.scale(&self.run);
     }
 
     /// `inverse` is that of the product of the runs up to this one, and then of those before it.

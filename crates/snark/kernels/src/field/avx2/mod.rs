@@ -80,7 +80,8 @@ impl<F: Field> Raw for Avx2<F> {
 
     #[inline(always)]
     fn from_short_integers(value: impl Fn(usize) -> i64) -> Self {
-        let values = each!(half h => to_vector(each!(i in [0, 1, 2, 3] => value(4 * h + i) as u64)));
+        let values =
+            each!(half h => to_vector(each!(i in [0, 1, 2, 3] => value(4 * h + i) as u64)));
         Self(detected!(product::of_integers::<F>, values), PhantomData)
     }
 

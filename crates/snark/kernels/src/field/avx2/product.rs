@@ -15,7 +15,8 @@ use std::arch::x86_64::__m256i;
 
 use super::constants::{half_of, inverse_power, modulus, signed_digit};
 use super::doubles::{
-    Doubles, RADIX, add, align_spills, each, from_integers, fused, nearest, pin, splat, split, sub, with_features,
+    Doubles, RADIX, add, align_spills, each, from_integers, fused, nearest, pin, splat, split, sub,
+    with_features,
 };
 use super::limbs::{self, Limbs};
 use crate::field::{Field, MAX_PRODUCTS};
