@@ -17,53 +17,69 @@ const ONES: u32 = 0;
 /// Beyond every group, which leaves out the rows that hold 0.
 const NO_GROUP: u32 = u32::MAX;
 
-/// One column of cells, of a witness in each lane. A variable repeats only in a wired one.
+/// One column of cells, of a witness in each lane.
 pub(crate) fn commit_cells(
     shard: &Shard,
     lanes: &[&Vec<Fr>],
     cell: usize,
     bases: &Bases,
 ) -> G1Projective {
-    let (variables, padding) = (shard.variables.len(), bases.len() / lanes.len() - shard.rows());
-    let column = lanes.iter().enumerate().flat_map(|(lane, values)| {
-        let own = shard.column(cell).map(move |at| (lane * variables + at, values[at]));
-        std::iter::repeat_n((0, Fr::ZERO), if lane == 0 { 0 } else { padding }).chain(own)
-    });
-    if cell >= shard.columns.wired {
-        return commit(column, bases, |_, next| next);
+    let mut groups = Groups::new(shard.rows());
+    let (mut of_rows, mut of_variables) = (vec![NO_GROUP; bases.len()], Vec::new());
+    // Each of the column's variables once, and each row's place among them.
+    let (mut variables, mut places) = (Vec::new(), vec![u32::MAX; shard.variables.len()]);
+    let place = |position: usize| {
+        if places[position] == u32::MAX {
+            places[position] = variables.len() as u32;
+            variables.push(position as u32);
+        }
+        places[position]
+    };
+    let column = Vec::from_iter(shard.column(cell).map(place));
+    for (values, of_rows) in lanes.iter().zip(of_rows.chunks_mut(bases.len() / lanes.len())) {
+        groups.recent.fill(ONES);
+        of_variables.clear();
+        of_variables.extend(variables.iter().map(|&at| groups.of(&values[at as usize])));
+        of_rows.iter_mut().zip(&column).for_each(|(group, &at)| *group = of_variables[at as usize]);
     }
-    let mut groups = vec![NO_GROUP; lanes.len() * variables];
-    commit(column, bases, |position, next| {
-        groups[position] = groups[position].min(next);
-        groups[position]
-    })
+    bases.sum_groups(&of_rows, groups.values.len()).msm(&groups.values)
+}
+
+/// The values of a column, each with the number of its group.
+struct Groups {
+    values: Vec<Fr>,
+    /// By a hash of its value. A group that is pushed out costs a term more, and nothing else.
+    recent: Vec<u32>,
+}
+
+impl Groups {
+    fn new(rows: usize) -> Self {
+        Self { values: vec![Fr::ONE], recent: vec![ONES; rows.next_power_of_two()] }
+    }
+
+    fn of(&mut self, value: &Fr) -> u32 {
+        if *value == Fr::ZERO {
+            return NO_GROUP;
+        }
+        let slot = value.0.0[1] as usize & (self.recent.len() - 1);
+        if self.values[self.recent[slot] as usize] != *value {
+            self.recent[slot] = self.values.len() as u32;
+            self.values.push(*value);
+        }
+        self.recent[slot]
+    }
 }
 
 /// A column with few distinct values, as the helper of a lookup into a small table has.
 pub(crate) fn commit_by_value(column: &[Fr], bases: &Bases) -> G1Projective {
-    let mut groups = HashMap::new();
-    commit(column.iter().map(|&value| (value, value)), bases, |value, next| {
-        *groups.entry(value).or_insert(next)
-    })
-}
-
-/// `group` is given a row's key and the next free group. Rows with one key must have one value.
-fn commit<Key>(
-    column: impl Iterator<Item = (Key, Fr)>,
-    bases: &Bases,
-    mut group: impl FnMut(Key, u32) -> u32,
-) -> G1Projective {
-    let mut scalars = vec![Fr::ONE];
-    let place = |(key, value): (Key, Fr)| match value {
-        _ if value == Fr::ONE => ONES,
-        _ if value == Fr::ZERO => NO_GROUP,
-        _ => {
-            let group = group(key, scalars.len() as u32);
-            scalars.extend((group as usize == scalars.len()).then_some(value));
-            group
-        }
+    let (mut groups, mut values) = (HashMap::new(), Vec::new());
+    let group = |&value: &Fr| match value == Fr::ZERO {
+        true => NO_GROUP,
+        false => *groups.entry(value).or_insert_with(|| {
+            values.push(value);
+            values.len() as u32 - 1
+        }),
     };
-    let mut groups = Vec::with_capacity(bases.len());
-    column.map(place).for_each(|group| groups.push(group));
-    bases.sum_groups(&groups, scalars.len()).msm(&scalars)
+    let of_rows = Vec::from_iter(column.iter().map(group));
+    bases.sum_groups(&of_rows, values.len()).msm(&values)
 }
