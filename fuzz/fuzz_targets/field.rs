@@ -6,7 +6,7 @@ use libfuzzer_sys::{
     arbitrary::{self, Arbitrary},
     fuzz_target,
 };
-use shardproof_kernels::{Field, Kernel, Packed, Pass, invert_all};
+use shardproof_kernels::{Field, Kernel, Packed, Pass, Product, invert_all};
 
 #[derive(Arbitrary, Debug)]
 enum Operation {
@@ -19,6 +19,7 @@ enum Operation {
     Mul,
     Square,
     Fold,
+    Products,
     Invert,
 }
 
@@ -49,6 +50,10 @@ impl<F: Field> Pass<F> for Program<'_> {
                 Operation::Sub => x - y,
                 Operation::Mul => x * y,
                 Operation::Square => x.square(),
+                Operation::Products => P::sum_of_products(&[
+                    Product { factors: [&x, &y], negated: false },
+                    Product { factors: [&y, &z], negated: true },
+                ]),
                 Operation::Fold => P::fold(x, y, z),
                 Operation::Invert => {
                     let mut values = [x];
@@ -68,6 +73,7 @@ impl<F: Field> Pass<F> for Program<'_> {
                     Operation::Sub => x - y,
                     Operation::Mul => x * y,
                     Operation::Square => x * x,
+                    Operation::Products => x * y - y * z,
                     Operation::Fold => x + z * (y - x),
                     Operation::Invert => x.inverse().filter(|_| invertible).unwrap_or(x),
                 };

@@ -7,7 +7,9 @@ use ark_ff::{BigInt, BigInteger};
 use common::every_kernel;
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
-use shardproof_kernels::{Field, Kernel, MAX_LANES, Packed, Pass, invert_all};
+use shardproof_kernels::{
+    Field, Kernel, MAX_LANES, MAX_PRODUCTS, Packed, Pass, Product, invert_all,
+};
 
 /// Elements whose *representations* sit on the edges of limbs, of words and of the field.
 fn edges<F: Field>() -> Vec<F> {
@@ -82,6 +84,16 @@ fn scaled<F: Field, P: Packed<F>>(mut value: P, factor: P) -> P {
     value
 }
 
+/// As many terms as may be, all the same: their columns are then as large as they can get.
+fn most_products<F: Field, P: Packed<F>>(a: P, b: P, negated: bool) -> Vec<F> {
+    let sum = P::sum_of_products(&[Product { factors: [&a, &b], negated }; MAX_PRODUCTS]);
+    checked_lanes(sum)
+}
+
+fn most_times<F: Field>(value: F) -> F {
+    [value; MAX_PRODUCTS].iter().sum()
+}
+
 law!(operators_agree_on_edges_however_reduced);
 fn operators_agree_on_edges_however_reduced<F: Field, P: Packed<F>>(rng: &mut ChaCha8Rng) {
     let edges = edges::<F>();
@@ -98,6 +110,8 @@ fn operators_agree_on_edges_however_reduced<F: Field, P: Packed<F>>(rng: &mut Ch
             assert_eq!(checked_lanes(x - y), expect(|a, b, _| a - b));
             assert_eq!(checked_lanes(x * y), expect(|a, b, _| a * b));
             assert_eq!(checked_lanes(scaled(x, y)), expect(|a, b, _| a * b));
+            assert_eq!(most_products(x, y, false), expect(|a, b, _| most_times(a * b)));
+            assert_eq!(most_products(x, y, true), expect(|a, b, _| -most_times(a * b)));
             assert_eq!(checked_lanes(y.square()), expect(|_, b, _| b * b));
             assert_eq!(checked_lanes(-y), expect(|_, b, _| -b));
             assert_eq!(checked_lanes(x.plus_or_minus(0, y)), expect(|a, b, _| a - b));
@@ -143,6 +157,8 @@ fn products_of_the_fullest_signed_limbs_agree<F: Field, P: Packed<F>>(rng: &mut 
         assert_eq!(checked_lanes(x.0 * y.0), expect(|a, b| a * b));
         assert_eq!(checked_lanes(scaled(x.0, y.0)), expect(|a, b| a * b));
         assert_eq!(checked_lanes(x.0.square_minus(x.0, y.0)), expect(|a, b| a * a - a - b));
+        assert_eq!(most_products(x.0, y.0, false), expect(|a, b| most_times(a * b)));
+        assert_eq!(most_products(x.0, y.0, true), expect(|a, b| -most_times(a * b)));
         assert_eq!(checked_lanes(x.0 + y.0), expect(|a, b| a + b));
     }
 }
@@ -172,6 +188,28 @@ fn random_programs_agree<F: Field, P: Packed<F>>(rng: &mut ChaCha8Rng) {
             let zeros =
                 model[out].iter().rev().fold(0, |mask, x| mask << 1 | u32::from(x.is_zero()));
             assert_eq!(result.zeros(), zeros);
+        }
+    }
+}
+
+law!(sums_of_products_agree_for_any_count_and_signs);
+fn sums_of_products_agree_for_any_count_and_signs<F: Field, P: Packed<F>>(rng: &mut ChaCha8Rng) {
+    for start in elements::<F>(rng, 200 * 8 * P::LANES).chunks(8 * P::LANES) {
+        let mut packed: Vec<P> = start.chunks(P::LANES).map(unreduced).collect();
+        for count in (0..=MAX_PRODUCTS).cycle().take(30) {
+            let factors = |rng: &mut ChaCha8Rng| [(); 2].map(|()| packed.choose(rng).unwrap());
+            let terms: Vec<_> = (0..count)
+                .map(|_| Product { factors: factors(rng), negated: rng.random() })
+                .collect();
+            let mut expected = vec![F::ZERO; P::LANES];
+            for &Product { factors: [a, b], negated } in &terms {
+                for ((sum, a), b) in expected.iter_mut().zip(lanes(*a)).zip(lanes(*b)) {
+                    *sum += if negated { -a * b } else { a * b };
+                }
+            }
+            let sum = P::sum_of_products(&terms);
+            assert_eq!(checked_lanes(sum), expected);
+            packed[count] = sum;
         }
     }
 }
@@ -206,6 +244,9 @@ fn gather_and_select_keep_lanes_apart<F: Field, P: Packed<F>>(rng: &mut ChaCha8R
 law!(integers_convert);
 fn integers_convert<F: Field, P: Packed<F>>(rng: &mut ChaCha8Rng) {
     let mut integers = vec![0, 1, -1, i64::MAX, i64::MIN, 1 << 52, -(1 << 52), (1 << 52) - 1];
+    integers.extend([0, 1, -1, (1 << 32) - 1, 1 - (1 << 32)].repeat(MAX_LANES));
+    integers.extend([0, 1 << 32, -(1 << 32)].repeat(MAX_LANES));
+    integers.extend((0..100_000).map(|i| rng.random::<i64>() >> (31 + i % 33)));
     integers.extend((0..1024).map(|i| rng.random::<i64>() >> (i % 64)));
     for chunk in integers.chunks_exact(P::LANES) {
         let expected: Vec<_> = chunk.iter().map(|&value| F::from(value)).collect();

@@ -234,3 +234,64 @@ pub(crate) fn weighted_sum<'a, P: Packed>(weights: &'a [P], value: impl Fn(usize
     }
     P::sum_of_products(&terms[..weights.len()])
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::{RngExt, SeedableRng, seq::IndexedRandom};
+    use rand_chacha::ChaCha8Rng;
+    use shardproof_kernels::{Kernel, Pass};
+
+    use super::*;
+    use crate::{program::Machine, symbolic::Graph};
+
+    struct Outputs<'a>(&'a Fused, &'a [Fr]);
+
+    impl Pass for Outputs<'_> {
+        type Output = Vec<Fr>;
+
+        fn run<P: Packed>(self) -> Vec<Fr> {
+            let (mut machine, inputs) = (VectorMachine::<P>::new(self.0), splat_all(self.1));
+            // A constant that is written over shows in the second run.
+            machine.run(&inputs);
+            machine.run(&inputs);
+            let mut outputs = vec![Fr::from(0); self.0.outputs()];
+            for (index, out) in outputs.chunks_mut(1).enumerate() {
+                machine.output(index, &inputs).store(out);
+            }
+            outputs
+        }
+    }
+
+    #[test]
+    fn fusing_keeps_the_outputs_of_any_program() {
+        let rng = &mut ChaCha8Rng::seed_from_u64(1);
+        for steps in (0..60).cycle().take(3000) {
+            let graph = Graph::default();
+            let inputs = graph.inputs(4);
+            let constants = [0, 1, 7, 9].map(|value| graph.constant(value.into()));
+            // Most results are read once, as those that are fused must be.
+            let (mut shared, mut unread) = ([&inputs[..], &constants].concat(), Vec::new());
+            for _ in 0..steps {
+                let [a, b] = [(); 2].map(|()| {
+                    let latest = unread.pop_if(|_| rng.random());
+                    latest.unwrap_or_else(|| *shared.choose(rng).unwrap())
+                });
+                let operator = [Operator::Add, Operator::Sub, Operator::Mul].choose(rng).unwrap();
+                let is_term = a.degree().max(b.degree()) <= 1 && rng.random();
+                let result = if is_term { a * b } else { operator.apply(a, b) };
+                if rng.random_ratio(1, 8) { shared.push(result) } else { unread.push(result) }
+            }
+            let total = unread.into_iter().fold(inputs[0], |sum, term| term - sum);
+            let program = graph.compile(&inputs, &[total, *shared.choose(rng).unwrap()]);
+            let values = [(); 4].map(|()| Fr::from(rng.random::<u128>()));
+            let (mut plain, fused) = (Machine::new(&program, |value| value), Fused::new(&program));
+            plain.run(&values);
+            for kernel in Kernel::available() {
+                assert_eq!(
+                    kernel.run(Outputs(&fused, &values)),
+                    [0, 1].map(|at| plain.output(at, &values))
+                );
+            }
+        }
+    }
+}
