@@ -39,22 +39,6 @@ const fn multiples(p: [i64; 5]) -> [[i64; 16]; 5] {
     table
 }
 
-/// `2^(−exponent) mod p`, below `p`.
-pub(super) const fn inverse_power(p: [i64; 5], exponent: usize) -> [i64; 5] {
-    let (mut x, mut done) = ([1, 0, 0, 0, 0], 0);
-    while done < exponent {
-        let (is_odd, mut i) = (x[0] & 1, 0);
-        let mut rest = x[0] + is_odd * p[0];
-        while i < 4 {
-            let next = x[i + 1] + is_odd * p[i + 1] + (rest >> 52);
-            x[i] = (rest & MASK) >> 1 | (next & 1) << 51;
-            (rest, i) = (next, i + 1);
-        }
-        (x[4], done) = (rest >> 1, done + 1);
-    }
-    x
-}
-
 /// Whatever is inlined into `body` is compiled with these instructions.
 #[target_feature(enable = "avx512f,avx512ifma")]
 pub(super) fn call<T>(body: impl FnOnce() -> T) -> T {

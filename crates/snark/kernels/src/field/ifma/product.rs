@@ -9,8 +9,7 @@
 use std::arch::x86_64::*;
 
 use super::limbs::{
-    Limbs, MASK, carry, inverse_power, loose_difference, loose_sum, modulus, reduce, select, split,
-    vector,
+    Limbs, MASK, carry, loose_difference, loose_sum, modulus, reduce, select, split, vector,
 };
 use crate::field::{Field, MAX_PRODUCTS};
 
@@ -99,36 +98,17 @@ fn clear_column<F: Field>(t: &mut Columns, i: usize) {
     }
 }
 
-/// Replaces the three lowest columns by multiples of `2^−156`, `2^−104` and `2^−52`, three columns
-/// higher. That takes as many products as clearing them, but none waits for another.
-#[inline]
-#[target_feature(enable = "avx512f,avx512ifma")]
-fn raise_column<F: Field>(t: &mut Columns, i: usize) {
-    let powers = const {
-        let p = split(F::P);
-        [inverse_power(p, 156), inverse_power(p, 104), inverse_power(p, 52)]
-    };
-    t[i + 1] = _mm512_add_epi64(t[i + 1], _mm512_srli_epi64::<52>(t[i]));
-    for j in 0..5 {
-        accumulate(t, 3 + j, t[i], _mm512_set1_epi64(powers[i][j]));
-    }
-}
-
-/// For each half `t`: loose limbs of an integer `≡ t / 2^260`, in `[0, t / 2^260 + (1 + 2^−50) p)`.
+/// For each half `t`: loose limbs of an integer `≡ t / 2^260`, in `[0, t / 2^260 + p)`.
 ///
-/// A column gains at most 10 more terms below `2^52` and one carry, so it stays below `2^57`.
+/// A column gains at most 9 more terms below `2^52` and one carry, so it stays below `2^57`.
 /// This is a macro because a call would pass the columns through memory.
 macro_rules! montgomery {
     ($low:expr, $high:expr) => {{
         let (mut low, mut high) = ($low, $high);
-        unrolled!(i, {
-            raise_column::<F>(&mut low, i);
-            raise_column::<F>(&mut high, i);
-        }, 0 1 2);
-        unrolled!(i, {
+        unrolled!(i => {
             clear_column::<F>(&mut low, i);
             clear_column::<F>(&mut high, i);
-        }, 3 4);
+        });
         ([low[5], low[6], low[7], low[8], low[9]], [high[5], high[6], high[7], high[8], high[9]])
     }};
 }
@@ -199,7 +179,7 @@ pub(super) fn advance<F: Field>(start: Halves, slope: Halves, from: Halves, to: 
 }
 
 /// `Σ ±a·b`, with `2p − a` for `−a`. Five terms give less than `(5 · 4 / 5.28 + 1) p < 4.8p`, and
-/// with the reduction's own at most 55 parts below `2^52` in a column.
+/// with the reduction's own at most 54 parts below `2^52` in a column.
 #[inline]
 #[target_feature(enable = "avx512f,avx512ifma")]
 pub(super) fn sum<'a, F: Field>(
