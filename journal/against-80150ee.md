@@ -3,7 +3,7 @@
 **The problem.** The quintic layout, the shorter barriers and the new scheduler had each been measured alone, on a busy machine or in a model. Nothing showed what a tenant gains from them together.
 
 Two comparisons ran on 2027-01-08, each on a fresh machine: 32 cores of an AMD EPYC without AVX-512 IFMA, and 128 GiB. The builds ran in turn, 80150ee first, with random seeds and the service's default options.
-The newer build's lab drove both through their own commands, and verified every proof. [Performance](../docs/performance.md#against-80150ee) has the commands. No change was switched off by itself, so these runs do not divide the gain among them.
+The newer build's lab drove both through their own commands, and verified every proof. The command was `shardproof-lab bench --binaries DIR --kind payments --gates 2^22 --workers 24 --coordinators 3 --clean-jobs 3 --backlog --jobs 6`. No change was switched off by itself, so these runs do not divide the gain among them.
 
 **A mistake.** The first comparison included [the event-driven scheduler](event-driven-scheduler.md), which we expected to keep. It was taken out while the comparison ran.
 That build is called *events* below. It is 9a994f2 without some fixes to blame, calculators and pay notes. The second comparison, of the product, had time only for a shorter backlog.

@@ -59,7 +59,7 @@ making of tables, and counts recoding `k` times.
 | portable, 2^17 | 3,103 | 3,134 | 3,256 | 3,552 |
 
 Nothing at 2^17, and at most 15% at 2^14 before their own costs. A table takes at least 127 doublings a point, which is more than a whole proof of the chunk, and a worker that
-takes over a chunk would pay it when it is most needed. **Neither was kept.**
+takes over a chunk would pay it when it is most needed. **Neither was kept.** GLV came [later](shared-reductions.md), for short MSMs.
 
 ## Small values
 

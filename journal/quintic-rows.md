@@ -30,7 +30,7 @@ The last was found by accident: `--O2` gave a fifth fewer rows than `--O1`. Unde
 | `curve`, which stays `six` | 83,583 | 75,972 | | |
 | `bigint`, which stays `bits` | 86,720 | 113,705 | 133,732 | 173,659 |
 
-[The CPU](../docs/quintic.md#what-it-gains) with AVX2 meets the aims of 0.25 on `payments` and 0.5 on `sha256`. `curve` and `bigint` miss theirs of 0.85: they keep their layouts, and their time is in MSMs. [Every run](against-groth16.md#with-the-quintic-layout-at-522e1c54) is beside Groth16's.
+At 522e1c54, before [shared reductions](shared-reductions.md), the CPU with AVX2 meets the aims of 0.25 on `payments` and 0.5 on `sha256`. `curve` and `bigint` miss theirs of 0.85: they keep their layouts, and their time is in MSMs. [Every run](against-groth16.md#with-the-quintic-layout-at-522e1c54) is beside Groth16's.
 
 Converting 19.6 million constraints on eight threads took 352 s of CPU and 1.4 GB, beside the mapped file of 2.9 GB. It took 178 s on a machine with five times as much work as cores, so the aim of 90 s is not yet shown.
 
