@@ -21,7 +21,7 @@ One liar spoiled five jobs of one cell at once, and those were five of the seven
 | | |
 |---|---|
 | Keep bases on each leader's disk, as shards are | Not built. It can save only a part of 0.3 to 0.6 s, and each coordinator would download 1.9 GB from stores that keys already fill. |
-| Replay the convict's few other chunks on the leader | Built for late lies, and removed. See below. |
+| Replay the convict's few other chunks on the leader | Built for late lies in c154aa14, and removed. See below. |
 | Rewind every run at once when a worker is convicted | Not built. It would have saved about 3 s in five of the 14 attempts, and their jobs would mostly still have taken over 10 s. |
 | Check each chunk's sum-check at each barrier | Not built. It would save the opening, about 1 s, and more for garbage. A liar who lies in a commitment passes it. |
 
