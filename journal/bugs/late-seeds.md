@@ -4,12 +4,15 @@
 
 We logged each cell's workers and moves twice a second. No seed was stuck. The limit is unchanged, but a late seed now runs on, so that its record is checked before it fails.
 
-| seed | its only working machine | with the first three fixes below |
-|---|---|---|
-| 811527766, `--cells 4` | is `just-late` | ends at 234 s |
-| 51642670, `--stacked --cells 3` | is `just-late` | ends at 292 s |
-| 393889738, the same | is `just-late` | **94 s late**, and every promise holds |
-| 408672872, the same | is honest, beside six colluders with endless keys who choose who is asked | **53 s late**, and every promise holds |
+| seed | its only working machine | with the first three fixes below | at 47780846 |
+|---|---|---|---|
+| 811527766, `--cells 4` | is `just-late` | ends at 234 s | passes |
+| 51642670, `--stacked --cells 3` | is `just-late` | ends at 292 s | **252 s late** |
+| 393889738, the same | is `just-late` | 94 s late | **109 s late** |
+| 408672872, the same | is honest, beside six colluders with endless keys who choose who is asked | 53 s late | **53 s late** |
+
+Every other promise holds in all four. The last column also has other changes to the shares and to the placing of keys. We did not trace why the second seed is later there.
+Of 3,400 fresh seeds in seven modes, 700 of them with those changes, one was late: 1000077000176 with `--cells 3`, for the same lone worker. None broke another promise.
 
 ## Fixed
 
@@ -18,6 +21,7 @@ We logged each cell's workers and moves twice a second. No seed was stuck. The l
 - **A worker's turn began again whenever it was late,** since an unresponsive worker counted as absent. One cell so kept it through four jobs while two others waited.
 - **A leader that no worker could reach stayed for ever,** if the other cell's few workers were all invited at every look. That cell then seemed to have none to spare. A test on real processes found this one.
 - **The simulator forgot archived verdicts.** It told other cells' convicts by the verdicts in the metadata store, which leave it 512 at a time. Each such convict was then "faulty with no verdict" in every other cell.
+  At 7e568a24, with a longer limit, seed 408672872 has 559 verdicts, of which 47 are left there. Judged by the feeds, that same run keeps every promise. The service was right.
 
 We had hoped that these would shorten the tail, and they did not. Of 300 seeds from 71000000 with `--stacked --cells 3`, ten took over 150 s before them, and ten afterwards.
 
