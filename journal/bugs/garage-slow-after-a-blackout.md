@@ -24,6 +24,9 @@ Three nodes started together from the same disks, in memory. One had missed 15,0
 
 In the check, a restart of all three with sound disks took 11 to 13 s, and now takes 2 to 4.
 
+The author of the fix then ran that command twice, and every promise held, with 4,085 and 7,181 proofs. Neither run had enough calm time in a flood to judge its rate. The second had 74 proofs a second under its backlog, against 30 afterwards.
+One more start was stopped unjudged, since it had the wrong build.
+
 **Tests.** `a_pass_leaves_errors_for_just_the_missing_blocks` in the patch's `laws`, and the lab's `stores` tests of catching up. None asserts a time.
 
 **Left.** Copying takes as long as there is data to copy. On that starved machine, single nodes took 23 and 30 s to return under load. A blackout that also costs a disk can therefore still outlast the check's 15 s, and be reported under P89.

@@ -19,7 +19,7 @@ use shardproof_protocol::{
 use shardproof_prover::{Answer, fixture::Fixture};
 use shardproof_scheduler::Answered;
 use shardproof_store::{Blobs, Write};
-use shardproof_verifier::{Fr, format_public};
+use shardproof_verifier::format_public;
 
 use crate::rig::{CIRCUIT, Store, job, packed_alone};
 
@@ -33,7 +33,8 @@ pub enum Says {
     Malformed,
     /// Flawless, for another witness.
     OtherWitness,
-    /// A table with false selectors, under which the gate keeps its value. Other steps are true.
+    /// A table whose selectors are false alike in all groups, though the gate keeps its value in
+    /// groups 1 and 2. Other steps are true.
     FalseSelectors,
 }
 
@@ -233,16 +234,25 @@ impl Trial {
             Says::OtherWitness => (&self.cuts[1], request.place.chunk),
             Says::Malformed => return "malformed".into(),
         };
-        let (place, inputs) = (cut.array().place(chunk), cut.named_inputs(chunk));
-        let request = Request { place, inputs, ..request.clone() };
-        let blobs = cut.inputs(chunk);
-        let read =
-            |digest| Some(blobs.iter().find(|it| Digest::of(it.1) == digest)?.1.to_vec().into());
-        let mut answer = Workbench::default().answer(&request, read).unwrap();
+        let truth = |chunk| {
+            let (place, inputs) = (cut.array().place(chunk), cut.named_inputs(chunk));
+            let (request, blobs) =
+                (Request { place, inputs, ..request.clone() }, cut.inputs(chunk));
+            let read = |digest| {
+                Some(blobs.iter().find(|it| Digest::of(it.1) == digest)?.1.to_vec().into())
+            };
+            Workbench::default().answer(&request, read).unwrap()
+        };
+        let mut answer = truth(chunk);
         if let (Answer::Table(rows), Says::FalseSelectors) = (&mut answer, says) {
-            let first_wire = rows[11];
-            rows[0] += Fr::from(1);
-            rows[4] -= first_wire;
+            let [(a, b), (c, d)] = [1, 2].map(|group| {
+                match truth(group * cut.array().ranges() + request.place.range()) {
+                    Answer::Table(rows) => (rows[11], rows[12]),
+                    _ => unreachable!(),
+                }
+            });
+            (rows[0], rows[1], rows[4]) =
+                (rows[0] + b - d, rows[1] + c - a, rows[4] + a * d - b * c);
         }
         answer.to_bytes().into()
     }
