@@ -76,3 +76,9 @@ Over both runs 25 workers logged a lie, and 24 had been convicted when we stoppe
 
 **The benchmark got in the way.** It waits for a quiet fleet after each phase, which took up to three minutes, and cost us a start. We stopped it in that wait after the quarter, so the figures are from its log, and no evidence was replayed.
 It also takes a quintic circuit's witness for a quarter of its size, and keeps each until its proof has come. These runs took 345 core-hours.
+
+## The third question
+
+Keys now have a budget, and spare workers stay in their cells. The model of one cell no longer collapses, but an earlier model did not either.
+
+**Do 1,000 real workers now carry 15 batches a second? Which size of chunk gives the shorter tail, and what do the two kills cost?** The collapse did not show on a quarter of the fleet, so no smaller one can answer.
