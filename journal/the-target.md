@@ -82,3 +82,12 @@ It also takes a quintic circuit's witness for a quarter of its size, and keeps e
 Keys now have a budget, and spare workers stay in their cells. The model of one cell no longer collapses, but an earlier model did not either.
 
 **Do 1,000 real workers now carry 15 batches a second? Which size of chunk gives the shorter tail, and what do the two kills cost?** The collapse did not show on a quarter of the fleet, so no smaller one can answer.
+
+**It collapsed again, to 5.9 proofs a second,** with a median of 23 s. That was with 78 chunks, on two stores, and the load began 30 s after the workers had joined.
+This time keys were not first. In the first 20 s a cell awaited only 30 to 50 MB of them, yet its jobs already piled up. The workers' CPU was about 7% busy.
+Each Garage had to take 7.5 jobs a second, or about 200 PUTs. A cell wrote three to six marks a second, and a job spent 4.2 s between barriers.
+Then slices came late for everybody, the backstop copied up to four requests in five, and most workers were marked unresponsive. Lending moved workers towards the stalled queues, and left one cell with 55.
+
+## The fourth question
+
+**With a store for each cell, does a cell keep its sixth of the target within 10 s, and with which cut?** Such cells share little, so two of them with a third of the fleet can answer.
