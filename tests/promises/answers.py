@@ -30,6 +30,7 @@ FAILS_AS = {
     "too_big": ("malformed_witness",),
     "mixed": ("inconsistent_witness", "unsatisfied_witness"),
     "truncated": (),
+    "rejected": (),
 }
 Seen = collections.namedtuple("Seen", "t0 t1 n tries state job")
 Bound = collections.namedtuple("Bound", "t0 t1 n low high what")

@@ -674,6 +674,10 @@ class Record:
         ]
         times = sorted(call["t1"] for call in calls if call["status"] == 200)
         outages = sorted((b - a for a, b in zip(times, times[1:])), reverse=True)
+        receipts = (
+            json.loads(self.blob(reads[0][1]["blob"]))["receipt"]["receipt"]
+            for reads in self.view.entries["receipts"].values()
+        )
         return {
             "seed": self.run["seed"],
             "minutes": self.run["minutes"],
@@ -699,6 +703,13 @@ class Record:
             "spans of several batches": len(self.long_spans),
             "machines rented": sum(line["role"] == "rented" for line in self.of["worker"]),
             "verdicts on lots": sum(verdict["step"] == "calculate" for _, verdict in self.verdicts.values()),
+            "lots in workers' notes": sum(line.get("lots", 0) for line in self.of["observed"]),
+            "unproved receipts with lots": sum(
+                not receipt["proved"] and "calculate" in receipt.get("steps", ()) for receipt in receipts
+            ),
+            "proofs of Noir programs": sum(
+                any("--program" in call["call"] for call in self.sent.get(key[0], ())) for key in self.to_verify
+            ),
             "rogues that served several cells": sum(
                 len({self.home(event["tenant"]) for event in log} - {None}) > 1 for log in self.logs.values()
             ),

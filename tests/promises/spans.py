@@ -9,7 +9,9 @@ import time
 from cluster import now, sh
 from programs import SHARDPROOF, SLOT_S, SPANS
 
-from clients import Caller, Tenant, World
+from clients import LIVE, Caller, Tenant, World
+
+BEHIND_A_GAP_S = 30 + 30  # The documented wait, and as much again for the proof.
 
 
 class Series(Tenant):
@@ -24,6 +26,29 @@ class Series(Tenant):
             world.loop(world.readers, world.over, task, Caller(world, self.name, task.__name__))
         for name in ("span", "rival span"):
             world.loop(world.readers, world.over, self.run_command, Caller(world, self.owner.name, name))
+        if World.SPANNING[self.owner.name] == "only":
+            world.loop(world.writers, world.calm, self.leave_gap, Caller(world, self.owner.name, "gap"))
+
+    def leave_gap(self, caller: Caller) -> None:
+        """Sends a batch behind one that stays missing, unless another writer happens to skip it."""
+        world, owner = self.world, self.owner
+        if world.calm.wait(caller.random.uniform(20, 120)) or not world.writing.is_set():
+            return
+        gap, number = owner.numbers(2)
+        job, t0 = owner.submit(caller, number, owner.fresh(caller.random), way="parts"), now()
+        is_live, t1 = bool(job) and job["state"] in LIVE, t0
+        while is_live and now() < t0 + BEHIND_A_GAP_S + 10 and world.writing.is_set():
+            owner.busy[gap] = asked = now()
+            status, job = caller.call("status", "GET", f"/v1/batches/{number}", batch=number, tries=1)
+            if status in (200, 404):
+                is_live, t1 = status == 200 and job["state"] in LIVE, asked
+            time.sleep(0.5)
+        what = f"{owner.name}/{number} ends behind a missing batch"
+        self.cluster.record.add(
+            "expected", promise="P112", what=what, within=BEHIND_A_GAP_S, held=not is_live, t0=t0, t1=t1
+        )
+        for each in (gap, number):
+            owner.busy.pop(each, None)
 
     def run_command(self, caller: Caller) -> None:
         c, rng, t0 = self.cluster, caller.random, now()
