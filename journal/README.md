@@ -22,6 +22,7 @@ are not kept up to date with the code; [`docs/`](../docs) is. Several cite `scri
 | [foretelling-costs](foretelling-costs.md) | How are gas, size, upload and CPU known before there is a key, and how wrong are they? |
 | [another-cut](another-cut.md) | How does a circuit's cut follow the fleet, and how is an R1CS's first broken constraint found in rows that are out of order? |
 | [halo2-import](halo2-import.md) | How do halo2's rotations, copies and lookups become independent rows, and what does a proof cost then? |
+| [noir](noir.md) | How does a Noir program become rows, and when do lookups win? |
 | [generators](generators.md) | How is any batch of 2^25 gates made in seconds, without the ones before? |
 
 ## The prover
@@ -35,6 +36,7 @@ are not kept up to date with the code; [`docs/`](../docs) is. Several cite `scri
 | [avx2-kernel](avx2-kernel.md) | What is fastest without AVX-512: MULX and ADX, or floating-point multiplies? |
 | [msm](msm.md) | How is a batch-affine MSM made complete, with no slow inputs? |
 | [msm-chains](msm-chains.md) | How near the multiplier's limit can an MSM's additions come? |
+| [shared-reductions](shared-reductions.md) | What is left to gain on circuits that quintic rows do not help? |
 | [fast-chunks](fast-chunks.md) | How did a gate go from 38 to under 4 µs? |
 | [lean-workers](lean-workers.md) | What does a worker spend beyond the chunk function? |
 
@@ -81,6 +83,8 @@ are not kept up to date with the code; [`docs/`](../docs) is. Several cite `scri
 | [clients](clients.md) | How much of a client can be generated from the OpenAPI document? |
 | [calculators](calculators.md) | How is a witness calculated from a batch's inputs, by code that may be hostile? |
 | [calculators-on-the-fleet](calculators-on-the-fleet.md) | How do workers calculate witnesses, when the tenant chooses the code that they run? |
+| [lots-pay](lots-pay.md) | How is a lot paid for, at a price that no tenant can bias? |
+| [caged-calculators](caged-calculators.md) | How is a worker's key kept from a tenant's WebAssembly? |
 | [short-barriers](short-barriers.md) | What does a barrier wait for, and which writes can go side by side? |
 | [garage-transactions](garage-transactions.md) | What limited Garage, and why do runs share no objects? |
 | [fewer-barriers](fewer-barriers.md) | Why were eight barriers slower than nine? |
@@ -95,6 +99,9 @@ are not kept up to date with the code; [`docs/`](../docs) is. Several cite `scri
 | [cells](cells.md) | How do several leaders share one fleet? |
 | [around-cells](around-cells.md) | How do feeds, backups and checks cover every cell? |
 | [lending](lending.md) | How do workers go where the work is? |
+| [key-budget](key-budget.md) | How do cold workers get their keys without filling the store? |
+| [spoiled-jobs](spoiled-jobs.md) | Where does a spoiled job's time go, and why is no attempt abandoned early? |
+| [faults-at-peak](faults-at-peak.md) | What does losing a coordinator, and then a store's member, cost under load? |
 | [four-attacks](four-attacks.md) | How were a review's attacks on the scheduler closed? |
 | [reserved-shares](reserved-shares.md) | How is a tenant promised a share and a time, while nobody starves? |
 | [following-demand](following-demand.md) | How many cores should the service want, and how is no busy worker stopped? |
@@ -125,6 +132,7 @@ are not kept up to date with the code; [`docs/`](../docs) is. Several cite `scri
 | [undoing-the-stores-fixes](undoing-the-stores-fixes.md) | Do the tests of the stores' fixes fail without them? |
 | [against-80150ee](against-80150ee.md) | What has the service gained since 80150ee? |
 | [the-target](the-target.md) | What stops 64 rollups from sharing 1,000 workers? |
+| [baseline-fleet](baseline-fleet.md) | How long do plain rows, JSON inputs and 2^30 gates take on 256 distant cores? |
 | [promise-runs](promise-runs.md) | What did each run of the check of the promises find? |
 | [reviews](reviews.md) | What did each independent review up to 80150ee find, and what became of it? |
 | [review-known-bugs](review-known-bugs.md) | What did an independent review find in the fixes since 80150ee, and in the tests that changed? |
@@ -134,6 +142,7 @@ are not kept up to date with the code; [`docs/`](../docs) is. Several cite `scri
 | [review-cells](review-cells.md) | What did one find in cells? |
 | [review-market](review-market.md) | What did one find in the market and its contract? |
 | [review-spans](review-spans.md) | What did one find in spans? |
+| [review-noir](review-noir.md) | What did one find in the lowering of Noir? |
 | [stacked-service-review](stacked-service-review.md) | What did one find in the blame and pay of stacked runs? |
 | [review-garage-lots-and-lending](review-garage-lots-and-lending.md) | What did one find in Garage's patch, lots, lending and the autoscaler? |
 | [review-scheduler-and-tests](review-scheduler-and-tests.md) | Which hostile workers beat the event-driven scheduler? |

@@ -19,6 +19,7 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [One copy that gave errors held back the sound one](bad-copy-holds-the-sound-one.md)
 - [A ban was shown before a mark held its verdict](ban-shown-before-its-mark.md)
 - [One banned worker blocked every login](banned-worker-blocks-logins.md)
+- [Batches behind a failed one waited for a span that could not come](batches-behind-a-gap-wait-for-no-span.md)
 - [Blame of a run that had ended was lost with its leader](blame-ends-with-its-leader.md)
 - [A blob that gave an error was never taken for lost](blob-errors-never-count-as-damage.md)
 - [After a change of leader, a call deadlocked on its tenant's allowance](call-deadlocks-on-its-own-allowance.md)
@@ -70,6 +71,7 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [A coordinator founded a deployment on a restore that had failed](failed-restore-is-founded-over.md)
 - [A rehearsal's mark raised a false alarm after a move](false-alarm-after-a-move.md)
 - [A false slice could stand in for another tenant's input](false-slice-shadows-a-key.md)
+- [A false vote about a lot convicted no judge](false-vote-about-a-lot.md)
 - [Any tenant's field work went before every other's MSM](field-work-outranks-other-tenants.md)
 - [A tenant's first unpublished batch could be refused](first-batch-refused.md)
 - [The first tenant to register a file chose its keys for everybody](first-tenant-chooses-the-keys.md)
@@ -91,6 +93,7 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [A Garage node that was killed can lack blocks for good](garage-forgets-to-fetch.md)
 - [A Garage that was catching up could outlive its script](garage-outlives-its-script.md)
 - [A Garage node served without a block that a peer had](garage-serves-without-a-block.md)
+- [After a blackout, Garage took so long to serve that a flood seemed to lower the rate](garage-slow-after-a-blackout.md)
 - [A Garage node was in no quorum for a while after a partition](garage-slow-to-dial-again.md)
 - [A granted URL could overwrite the pack of an acknowledged job](granted-url-overwrites-a-pack.md)
 - [The halo2 import lost a library's constraints in silence](halo2-drops-constraints.md)
@@ -111,6 +114,7 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [A restore that was killed and run again unbanned a convict](killed-restore-forgets-a-ban.md)
 - [No new leader could read a large metadata store](large-store-unreadable.md)
 - [A liar who was convicted after its receipt could be paid by it](late-convict-is-paid.md)
+- [Seeds with several cells end late](late-seeds.md)
 - [A try that arrived late undid a cancel](late-try-undoes-a-cancel.md)
 - [Workers who came back two seconds late had a barrier repeated](late-workers-repeat-a-barrier.md)
 - [A key that was convicted after a rewind kept its answers](later-convict-keeps-its-answers.md)
@@ -150,6 +154,7 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [One job froze the fleet, even once it was cancelled](one-request-freezes-the-fleet.md)
 - [One verdict that could not be shown hid all before it](one-verdict-hides-the-earlier.md)
 - [An elected coordinator hung for ever, and kept the term](opening-hangs.md)
+- [A worker's slices let a repeated call restart a cancelled job](other-slices-restart-a-job.md)
 - [A claim that was paid in full stood again](paid-claim-stands-again.md)
 - [A panic in early proving would have ended every term](panic-in-early-proving.md)
 - [A worker that was away across a restore missed payslips](payslips-missed-across-a-restore.md)
@@ -198,6 +203,8 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [A slow write was sent twice, and brought a deleted blob back](slow-write-sent-twice.md)
 - [Small calls made the leader read without bound](small-calls-read-without-bound.md)
 - [The soak at 2^18 gates has never passed](soak-takes-load-for-leaks.md)
+- [A span stacked the bad witness of a twin](span-stacks-a-twins-witness.md)
+- [A tenant's spans had a quota and a share of their own](spans-have-a-second-quota.md)
 - [A spool that was cut short killed the leader](spool-cut-short-kills-the-leader.md)
 - [Answers about uploads were stale](stale-answers-about-uploads.md)
 - [A stale try of a plain upload ended the sound one with `conflict`](stale-call-ends-a-sound-one.md)

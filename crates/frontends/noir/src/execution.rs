@@ -12,6 +12,7 @@ use acvm::pwg::{ACVM, ACVMStatus, OpcodeResolutionError as Failure, ResolvedAsse
 use bn254_blackbox_solver::Bn254BlackBoxSolver;
 
 use crate::error::{ensure, malformed};
+use crate::packing::bounded;
 use crate::{Error, Program, Result};
 
 /// The witnesses of one call.
@@ -37,7 +38,7 @@ impl Program {
 
     /// The same from the file of `nargo execute`. Its hints are taken as they are.
     pub(crate) fn check(&self, file: &[u8]) -> Result<Vec<Values>> {
-        let mut stack = WitnessStack::deserialize(file).map_err(|_| {
+        let mut stack = WitnessStack::deserialize(bounded(file)?).map_err(|_| {
             malformed!("it is not a witness that `nargo execute` of Noir 1.0 wrote, or is cut off")
         })?;
         let mut given = HashMap::<_, Vec<_>>::new();

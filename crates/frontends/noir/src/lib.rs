@@ -11,6 +11,7 @@ mod execution;
 mod gadgets;
 mod lookups;
 mod lowering;
+mod packing;
 mod source;
 mod support;
 mod system;
@@ -30,6 +31,7 @@ use serde::Deserialize;
 use shardproof_circuit::{Circuit, Relation, Witness, lookup_layout};
 
 pub use crate::error::{Error, Result};
+use crate::packing::bounded;
 use crate::{abi::Abi, error::malformed, execution::Values, source::Sources, system::System};
 
 const GZIP_MAGIC: &[u8] = b"\x1f\x8b";
@@ -68,8 +70,9 @@ pub fn is_witness(path: &Path) -> bool {
     let mut start = [0; GZIP_MAGIC.len()];
     File::open(path).and_then(|mut file| file.read_exact(&mut start)).is_ok()
         && start == GZIP_MAGIC
-        && std::fs::read(path)
-            .is_ok_and(|it| WitnessStack::<FieldElement>::deserialize(&it).is_ok())
+        && std::fs::read(path).is_ok_and(|file| {
+            bounded(&file).is_ok_and(|it| WitnessStack::<FieldElement>::deserialize(it).is_ok())
+        })
 }
 
 /// A compiled program that has nothing unsupported.
@@ -95,6 +98,9 @@ impl Program {
             serde_json::from_str(&UTF_8.decode(&std::fs::read(path)?).0)
                 .map_err(|error| malformed!("it is not a program of `nargo compile`: {error}"))?;
         let acir = BASE64_STANDARD.decode(bytecode).map_err(io::Error::other);
+        if let Ok(packed) = &acir {
+            bounded(packed)?;
+        }
         let acir = acir.and_then(|it| circuit::Program::deserialize_program(&it)).map_err(|error| {
             malformed!(
                 "its bytecode, from Noir {noir_version}, is not that of Noir 1.0.0-beta.26 or 1.0.0: {error}"

@@ -1,10 +1,13 @@
 //! Which lines of the source an opcode came from. They are unpacked only for a failure.
 
 use std::collections::HashMap;
+use std::io::Read;
 
 use base64::{Engine, prelude::BASE64_STANDARD};
 use flate2::read::DeflateDecoder;
 use serde::Deserialize;
+
+use crate::packing::MAX_UNPACKED_BYTES;
 
 /// A program that was stripped of these still works, and its failures name no lines.
 #[derive(Default)]
@@ -73,7 +76,8 @@ impl Sources {
 
     fn lines(&self, function: usize, nodes: impl Fn(&Symbols) -> Vec<usize>) -> Option<String> {
         let packed = BASE64_STANDARD.decode(&self.debug_symbols).ok()?;
-        let json = std::io::read_to_string(DeflateDecoder::new(&packed[..])).ok()?;
+        let unpacked = DeflateDecoder::new(&packed[..]).take(MAX_UNPACKED_BYTES);
+        let json = std::io::read_to_string(unpacked).ok()?;
         let all: AllSymbols = serde_json::from_str(&json).ok()?;
         let symbols = all.debug_infos.get(function)?;
         let tree = &symbols.location_tree.locations;

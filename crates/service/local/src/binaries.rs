@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 /// The name of the lab's binary.
 pub const LAB: &str = "shardproof-lab";
 /// The subcommands that are run with it, and not with `shardproof`.
-pub const LAB_COMMANDS: [&str; 14] = [
+pub const LAB_COMMANDS: [&str; 15] = [
     "demo",
     "demo-market",
     "bench",
@@ -17,6 +17,7 @@ pub const LAB_COMMANDS: [&str; 14] = [
     "simulate",
     "simulate-fleet",
     "simulate-autoscale",
+    "simulate-lending",
     "campaign",
     "fused-coordinator",
     "underpayer",

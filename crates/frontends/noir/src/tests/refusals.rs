@@ -1,11 +1,16 @@
 //! Programs that no compiler makes from a short source, or that none should make.
 
+use std::io::Write;
+
 use acvm::FieldElement;
 use acvm::acir::circuit::opcodes::{
     AcirFunctionId, BlackBoxFuncCall as Call, BlockId, BlockType, FunctionInput, MemOp,
 };
 use acvm::acir::circuit::{Opcode, PublicInputs};
 use acvm::acir::native_types::{Expression, Witness};
+use base64::{Engine, prelude::BASE64_STANDARD};
+use flate2::write::GzEncoder;
+use serde_json::json;
 
 use super::{Constraints, Form, Function, program, r1cs, values};
 
@@ -93,4 +98,20 @@ fn a_public_parameter_that_is_returned_is_stated_twice_alike() {
     assert_eq!(values(&witness), [1, 7, 7].map(Into::into));
     let constraints = Constraints::read(&r1cs(&program, Form::R1cs));
     assert!(constraints.hold(&values(&witness)) && !constraints.hold(&[1, 7, 8].map(Into::into)));
+}
+
+#[test]
+fn a_small_file_that_unpacks_to_over_a_gibibyte_is_refused() {
+    let mut mebibyte = GzEncoder::new(Vec::new(), Default::default());
+    mebibyte.write_all(&vec![0; 1 << 20]).unwrap();
+    let packed = mebibyte.finish().unwrap().repeat(1025);
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let abi = json!({ "parameters": [], "return_type": null, "error_types": {} });
+    let artifact = json!({ "abi": abi, "bytecode": BASE64_STANDARD.encode(&packed) });
+    serde_json::to_writer(&file, &artifact).unwrap();
+
+    let as_witness = program(vec![Function::default()]).unwrap().witness(&packed, Form::R1cs).err();
+    for error in [as_witness, crate::Program::open(&file).err()] {
+        assert!(error.unwrap().to_string().contains("more than 1 GiB"));
+    }
 }
