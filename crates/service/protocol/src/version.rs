@@ -3,7 +3,7 @@
 
 /// Raise it with any change to a request, an answer, a shard, a slice or a session's messages. A
 /// worker that computed an older function would be convicted for it.
-pub const WORKER_PROTOCOL: Protocol = Protocol { name: "worker protocol", version: 5 };
+pub const WORKER_PROTOCOL: Protocol = Protocol { name: "worker protocol", version: 6 };
 /// Raise it when an older `shardproof` would misread an answer, or would slice wrongly.
 pub const API_PROTOCOL: Protocol = Protocol { name: "API", version: 4 };
 
