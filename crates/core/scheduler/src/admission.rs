@@ -85,6 +85,11 @@ impl Admission {
         heads.map(|(turn, _)| *turn).min()
     }
 
+    /// Whether it has the earliest turn of all that are under way.
+    pub fn is_first(&self, run: Id) -> bool {
+        self.admitted.first_key_value().is_some_and(|((_, first), _)| *first == run)
+    }
+
     /// Whether several jobs are under way.
     pub fn is_shared(&self) -> bool {
         self.total.jobs > 1

@@ -4,7 +4,7 @@
 //! and each late request would then be sent to one more worker who lacks its keys. So while jobs share
 //! the fleet, downloads have a *budget*. Beyond it a request waits for a worker who has its keys.
 //!
-//! Workers say what has arrived, so they can mislead this. So it only puts the backstop's copies off.
+//! Workers say what has arrived, so they can mislead this. The backstop's bound does not rest on it.
 
 use alloc::{
     collections::{BTreeMap, btree_map::Entry},
@@ -14,7 +14,7 @@ use alloc::{
 use shardproof_accountable::Address;
 
 use crate::{
-    Key, Scheduler, Time,
+    Acceptable, Key, SECOND, Scheduler, Time,
     runs::Reason,
     tuning::{AWAITING, BUDGET_A_WORKER, LEAST_BUDGET, LINGERING, THRIFT},
     worker::{Owed, Worker, short},
@@ -42,6 +42,9 @@ pub struct Downloads {
     workers: BTreeMap<Address, Awaited>,
     bytes: u64,
     thrifty_until: Time,
+    /// Proven workers whose requests have waited longer for keys than the operator accepts, each
+    /// with when that is forgotten.
+    pub laggards: BTreeMap<Address, Time>,
     pub traffic: Traffic,
 }
 
@@ -51,6 +54,8 @@ struct Awaited {
     keys: BTreeMap<u64, u64>,
     /// They are given up unless one arrives by then, or a request waits for one.
     until: Time,
+    /// When the worst acceptable link would have brought those that requests wait for.
+    due: Time,
 }
 
 impl Downloads {
@@ -98,9 +103,28 @@ impl Scheduler {
         let (cut, keys) = (run.workload.keys.cut, run.workload.reads(owed.barrier, owed.chunk));
         if owed.downloads && !self.fleet.workers[&address].holds_all(keys) {
             traffic.cold_requests += 1;
-            self.downloads.traffic.awaited_bytes += self.await_keys(address, &Vec::from(keys));
+            let added = self.await_keys(address, &Vec::from(keys));
+            self.downloads.traffic.awaited_bytes += added;
             self.note_fetcher(address, cut, owed.chunk);
+            self.set_due(address, added);
         }
+    }
+
+    /// One more request for the same keys gains it no time.
+    fn set_due(&mut self, address: Address, added: u64) {
+        let Acceptable { round_trip, link_bytes_per_s, .. } = self.tuning.acceptable;
+        if added > 0 || !self.lacks_keys(&self.fleet.workers[&address]) {
+            let awaited = self.downloads.workers.get_mut(&address).expect("it lacks some");
+            let time = awaited.keys.values().sum::<u64>() * SECOND / link_bytes_per_s;
+            awaited.due = self.now + round_trip + time;
+        }
+    }
+
+    fn lacks_keys(&self, worker: &Worker) -> bool {
+        worker.owed.iter().filter(|owed| owed.downloads && owed.is_wanted).any(|owed| {
+            let run = self.runs.get(&owed.run);
+            run.is_some_and(|run| !worker.holds_all(run.workload.reads(owed.barrier, owed.chunk)))
+        })
     }
 
     pub(crate) fn key_arrived(&mut self, address: Address, key: u64) {
@@ -124,7 +148,7 @@ impl Scheduler {
 
     pub(crate) fn review_downloads(&mut self) {
         let Downloads { workers, bytes, thrifty_until, .. } = &mut self.downloads;
-        workers.retain(|address, Awaited { keys, until }| {
+        workers.retain(|address, Awaited { keys, until, .. }| {
             let worker = &mut self.fleet.workers[address];
             let goes_on = !keys.is_empty() && (self.now <= *until || worker.is_awaited());
             if !goes_on {
@@ -136,6 +160,12 @@ impl Scheduler {
         if self.runs.len() > 1 {
             *thrifty_until = self.now + THRIFT;
         }
+        let overdue = self.downloads.workers.iter().filter(|(_, it)| self.now > it.due);
+        let lags = |it: &Worker| it.is_proven() && self.lacks_keys(it);
+        let overdue = overdue.filter(|(address, _)| lags(&self.fleet.workers[*address]));
+        let overdue = Vec::from_iter(overdue.map(|(address, _)| (*address, self.now + THRIFT)));
+        self.downloads.laggards.extend(overdue);
+        self.downloads.laggards.retain(|_, until| self.now < *until);
     }
 
     /// Whether the budget applies. A lone job's downloads delay nobody else.
@@ -145,7 +175,8 @@ impl Scheduler {
 
     /// The share of the budget that would be spent with so many more bytes.
     pub(crate) fn spent(&self, more: u64) -> f64 {
-        let budget = LEAST_BUDGET.max(BUDGET_A_WORKER * self.fleet.census.pool_size(0) as u64);
+        let budget =
+            LEAST_BUDGET.max(BUDGET_A_WORKER * self.fleet.census.pool_size(usize::MAX) as u64);
         if self.is_thrifty() { (self.downloads.bytes + more) as f64 / budget as f64 } else { 0.0 }
     }
 

@@ -1,7 +1,7 @@
 //! A run whose keys nobody has would download them all at once, and so would each run beside it. One
 //! whose keys few have would queue at those few. Either way its requests grow overdue, and are copied
 //! to yet more workers without keys. So on a shared fleet such a run waits while its keys are fetched,
-//! within the [budget](crate::downloads).
+//! within the [budget](crate::downloads). As in the queue, it waits only behind an earlier turn.
 
 use alloc::vec::Vec;
 
@@ -29,7 +29,8 @@ impl Scheduler {
     /// Orders keys for a run that has yet to be laid out. Returns whether it should wait for more.
     fn warm(&mut self, id: Id) -> bool {
         let run = &self.runs[&id];
-        if !self.is_thrifty() || run.barrier > 0 || self.now > run.moved_at + WARMING {
+        let may_wait = !self.admission.is_first(id) && self.now <= run.moved_at + WARMING;
+        if !self.is_thrifty() || run.barrier > 0 || !may_wait {
             return false;
         }
         let (cut, keys) = (run.workload.keys.cut, &run.workload.keys.chunks);

@@ -4,10 +4,11 @@ use std::sync::Arc;
 
 use shardproof_accountable::Address;
 use shardproof_scheduler::{
-    Acceptable, Books, Command, HandedBack, MILLISECOND, Overdue, Placement, SECOND, Time, Tuning,
+    Acceptable, Books, Command, HandedBack, Key, MILLISECOND, Overdue, Placement, SECOND, Time,
+    Tuning,
 };
 
-use crate::rig::{HEAVY, Habit, KEY_BYTES, LIGHT, Rig, STEPS, address};
+use crate::rig::{HEAVY, Habit, KEY_BYTES, LIGHT, Rig, STEPS, address, key};
 
 #[derive(Debug)]
 struct ToFirst;
@@ -251,4 +252,20 @@ fn a_crowd_is_given_copies_no_faster_than_a_few_links_could_download_them() {
     // Four links carry eight keys a second, and there is a burst of five seconds.
     let copies = rig.sent.iter().filter(|sent| sent.worker != address(0)).count();
     assert!((40..=80).contains(&copies), "{copies}");
+}
+
+/// The sitter is given eight budgets' worth of keys, and fetches none.
+#[test]
+fn a_spent_budget_for_keys_withholds_no_copy_on_which_the_bound_rests() {
+    let mut rig = rigged(32, 9, [Habit::Sits; 9]);
+    for (batch, tenant) in (0..).zip(["north", "south"]) {
+        rig.submit(tenant, batch).workload.keys.chunks =
+            (32..64).map(|it| vec![Key { bytes: 16 * KEY_BYTES, ..key(it) }]).collect();
+    }
+    let allowance = ALLOWANCE + 15 * 500 * MILLISECOND;
+    let asked = [2 * allowance - LOOK, 2 * LOOK].map(|time| {
+        rig.wait(time);
+        rig.shares(|_| true).len()
+    });
+    assert_eq!(asked, [1, 9]);
 }
