@@ -128,10 +128,10 @@ impl Scheduler {
     }
 
     pub(crate) fn key_arrived(&mut self, address: Address, key: u64) {
-        let Downloads { workers, bytes, traffic, .. } = &mut self.downloads;
+        let Downloads { workers, bytes, .. } = &mut self.downloads;
         let Some(awaited) = workers.get_mut(&address) else { return };
         let Some(size) = awaited.keys.remove(&key) else { return };
-        (*bytes, traffic.fetched_bytes) = (*bytes - size, traffic.fetched_bytes + size);
+        *bytes -= size;
         let worker = &self.fleet.workers[&address];
         let goes_on = worker.prefetch.has_order() || worker.is_awaited();
         awaited.until = self.now + if goes_on { AWAITING } else { LINGERING };

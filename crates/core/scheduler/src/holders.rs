@@ -15,6 +15,7 @@ pub struct Holders {
     chunks: Table<u64, Listing>,
     /// For each key, the places among those of the chunks that read it.
     readers: Table<u64, Vec<usize>>,
+    sizes: Table<u64, u64>,
 }
 
 struct Listing {
@@ -29,7 +30,16 @@ fn name(keys: &[Key]) -> u64 {
 
 impl Holders {
     pub fn new(hasher: FixedState) -> Self {
-        Self { chunks: Table::with_hasher(hasher.clone()), readers: Table::with_hasher(hasher) }
+        Self {
+            chunks: Table::with_hasher(hasher.clone()),
+            readers: Table::with_hasher(hasher.clone()),
+            sizes: Table::with_hasher(hasher),
+        }
+    }
+
+    /// Zero unless a chunk reads it.
+    pub fn size(&self, key: u64) -> u64 {
+        self.sizes.get(&key).copied().unwrap_or(0)
     }
 
     fn each_reader(&mut self, key: u64, mut visit: impl FnMut(&mut Listing)) {
@@ -54,12 +64,13 @@ impl Fleet {
     /// From now on, the holders of these chunks' keys are listed.
     pub fn watch(&mut self, chunks: &[Vec<Key>]) {
         for keys in chunks {
-            let Holders { chunks, readers } = &mut self.holders;
+            let Holders { chunks, readers, sizes } = &mut self.holders;
             let place = chunks.len();
             chunks.entry(name(keys)).or_insert_with(|| {
                 let all = self.workers.iter().filter(|(_, worker)| worker.holds_all(keys));
                 let mut all: Vec<_> = all.map(|(at, it)| (!it.is_proven(), *at)).collect();
                 all.sort_unstable();
+                sizes.extend(keys.iter().map(|key| (short(key.digest), key.bytes)));
                 let keys = Vec::from_iter(keys.iter().map(|key| short(key.digest)));
                 keys.iter().for_each(|&key| readers.entry(key).or_default().push(place));
                 let workers = all.into_iter().take(HOLDERS).rev().map(|(_, worker)| worker);

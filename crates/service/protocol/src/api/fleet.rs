@@ -184,7 +184,7 @@ impl Overview {
             (&mut self.core_busy_us, other.core_busy_us),
         ];
         let buckets = self.latency.within.iter_mut().zip(other.latency.within);
-        counts.into_iter().chain(buckets).for_each(|(sum, count)| *sum += count);
+        counts.into_iter().chain(buckets).for_each(|(sum, count)| *sum = sum.saturating_add(count));
     }
 }
 
