@@ -69,7 +69,7 @@ impl Downloads {
 }
 
 impl Worker {
-    fn is_awaited(&self) -> bool {
+    pub fn is_awaited(&self) -> bool {
         self.owed.iter().any(|it| it.downloads && it.is_wanted)
     }
 }
@@ -183,6 +183,11 @@ impl Scheduler {
     /// Whether the budget is spent.
     pub(crate) fn is_store_busy(&self) -> bool {
         self.spent(0) >= 1.0
+    }
+
+    /// Whether it has just overrun a download from a busy store. A copy would only add another.
+    pub(crate) fn is_held_up(&self, worker: &Address) -> bool {
+        self.is_store_busy() && self.downloads.laggards.contains_key(worker)
     }
 
     /// Whether the worker has or awaits all of them.

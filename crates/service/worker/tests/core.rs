@@ -4,8 +4,8 @@ use std::sync::LazyLock;
 
 use shardproof_circuit::generate::Kind;
 use shardproof_protocol::{Dropped, Order, Report, Request};
-use shardproof_prover::Query;
 use shardproof_prover::fixture::Fixture;
+use shardproof_prover::{Inputs, Query};
 use shardproof_verifier::Wiring;
 use shardproof_worker::fixture::{Harness, ROOMY, RUN, Store, core, digests, request};
 use shardproof_worker::{Core, Event, Item, Limits, Logic};
@@ -77,6 +77,19 @@ fn the_inputs_of_a_request_are_fetched_together_and_equal_ones_once() {
     worker.assign(&request(&batch, 0, Query::Wires), 0);
     assert_eq!(worker.fetches.len(), 5 + 2, "five slices, a shard and a basis");
     assert!(matches!(worker.settle()[..], [Report::Reply(_)]));
+}
+
+#[test]
+fn the_many_keys_of_one_chunk_do_not_hold_up_the_slice_of_another() {
+    let mut worker = worker(ROOMY);
+    worker.ask(&wires(0));
+    worker.order(Order::Release { run: RUN });
+    let (mut stacked, bases) = (wires(1), (1..8).map(|chunk| wires(chunk).inputs[1]));
+    let inputs = [stacked.inputs[0]].into_iter().chain(bases).chain([stacked.inputs[2]]);
+    stacked.inputs = Inputs::new(inputs.collect()).unwrap();
+    [stacked, wires(0)].iter().for_each(|request| worker.assign(request, 0));
+    let slice = Item::Slice(RUN, digests(&wires(0))[2]);
+    assert!(worker.fetches.iter().any(|(item, _)| *item == slice));
 }
 
 #[test]

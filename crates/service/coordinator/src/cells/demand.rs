@@ -11,6 +11,8 @@ const USUALLY_S: f64 = 300.0;
 /// Beside its load, a cell asks for the cores that would clear its queue in so many seconds. The
 /// queue includes running jobs, so with fewer, every cell of a full fleet wants more than there is.
 const CLEARING_S: f64 = 30.0;
+/// But for at most so many times the cores that it keeps busy. Its queue may be waiting for the store.
+const GROWTH: f64 = 2.5;
 /// A job gains nothing from more cores than would do its work in so many seconds.
 const QUICKEST_S: f64 = 0.2;
 
@@ -33,6 +35,9 @@ pub(super) struct Demand {
 pub(super) struct Gauge {
     /// All the work that had arrived at the last reading. What a new leader finds is no new load.
     arrived: Option<f64>,
+    /// The same for the work done, and the cores that have lately been busy with that.
+    done: f64,
+    busy: f64,
     load: f64,
     habit: f64,
 }
@@ -40,24 +45,58 @@ pub(super) struct Gauge {
 impl Gauge {
     /// Goes on from what the former leader posted, so that a failover sends no worker away.
     pub fn after(former: Demand) -> Self {
-        Self { arrived: None, load: former.wanted, habit: former.habit }
+        Self {
+            arrived: None,
+            done: 0.0,
+            busy: former.wanted,
+            load: former.wanted,
+            habit: former.habit,
+        }
     }
 
     pub fn read(&mut self, Outlook { tenants, .. }: &Outlook, since_last: Duration) -> Demand {
         let seconds = |work: u64| work as f64 / SECOND as f64;
         let queued = seconds(tenants.iter().map(|it| it.work).sum());
-        let arrived = queued + seconds(tenants.iter().map(|it| it.done).sum());
+        let done = seconds(tenants.iter().map(|it| it.done).sum());
+        let arrived = queued + done;
         // It is negative when a job is cancelled, or turns out to cost less than was guessed.
         let new = arrived - self.arrived.replace(arrived).unwrap_or(arrived);
-        let follow =
-            |mean: f64, over: f64| (mean * over + new).max(0.0) / (over + since_last.as_secs_f64());
-        (self.load, self.habit) = (follow(self.load, LATELY_S), follow(self.habit, USUALLY_S));
+        let follow = |mean: f64, over: f64, new: f64| {
+            (mean * over + new).max(0.0) / (over + since_last.as_secs_f64())
+        };
+        (self.load, self.habit) =
+            (follow(self.load, LATELY_S, new), follow(self.habit, USUALLY_S, new));
+        (self.busy, self.done) = (follow(self.busy, LATELY_S, done - self.done), done);
         Demand {
-            wanted: self.load + queued / CLEARING_S,
+            wanted: (self.load + queued / CLEARING_S).min(GROWTH * self.busy).max(self.load),
             habit: self.habit,
             width: seconds(tenants.iter().map(|it| it.job).max().unwrap_or(0)) / QUICKEST_S,
             tenants: tenants.iter().filter(|it| it.jobs > 0).count() as u32,
             reserved: tenants.iter().map(|it| it.service.share).sum(),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shardproof_scheduler::Queued;
+
+    use super::*;
+
+    #[test]
+    fn a_queue_calls_for_more_cores_only_as_far_as_its_cell_keeps_them_busy() {
+        let wanted = [0, 4, 100].map(|busy| {
+            let mut gauge = Gauge::after(Demand::default());
+            let readings = (0..=30).map(|second| {
+                let done = second * busy * SECOND;
+                let tenants =
+                    vec![Queued { work: 5000 * SECOND - done, done, ..Queued::default() }];
+                gauge
+                    .read(&Outlook { tenants, ..Outlook::default() }, Duration::from_secs(1))
+                    .wanted
+            });
+            Vec::from_iter(readings)[30].round()
+        });
+        assert_eq!(wanted, [0.0, 10.0, 67.0]);
     }
 }
