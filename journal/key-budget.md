@@ -63,6 +63,19 @@ A run waits for keys before its first request, as in the queue. The earliest tur
 A cell's share of spare workers followed its load of five minutes. After a quiet spell all those loads are near zero, so one job drew most of the fleet. Now that round stops at what a cell's jobs can use, and the rest is shared evenly.
 Strangers' shares were those of the few proven workers, and swung with them. They are now worked out for the whole fleet. The model has one cell, so neither change was measured alone.
 
+## It was not enough on real machines
+
+The whole target collapsed again with the budget and those shares, to 5.9 proofs a second. The stores were slow from the first seconds, before keys played a part. Four things then made it worse, and the model had shown none.
+
+| seen | changed |
+|---|---|
+| Old requests were copied without limit, to workers who were still waiting for the last copy's keys. | The backstop draws no worker who has just overrun a download, while the budget is spent. `cell-cold` went from 31 to 46 s to 32 to 39. |
+| A queue that waited for the store counted as demand. Workers moved 5,300 times in nine minutes. | A queue calls for at most 2.5 times the cores that its cell keeps busy. |
+| Workers who waited for the store were shown as unresponsive, so their cell looked poor and borrowed more. | While the budget is spent, a proven worker is not blamed for that wait. |
+| By reading: a chunk's 17 keys took all three of a worker's fetches, so its warm requests could not even unpack their slices. | Those slices no longer wait for them. |
+
+None of the four has been measured alone on real machines. The leader's thread also went from 0.17 ms a request with 15 runs to 0.6 ms with 45. That is not traced. In the model, the dearest part is pricing 17 keys for each offer.
+
 ## Wrong guesses
 
 - We sized the budget by the workers whom placement uses. With nobody proven that is almost none, and in `stacked-faults` the 99th percentile went from 5 s to 133. All connected workers now count, so a crowd of strangers can lift the budget.
