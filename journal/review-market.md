@@ -40,3 +40,21 @@ Each test in `staking/faults.rs` reverts the chain and then waits for a state th
 - "Two votes are no quorum" is checked after the judges log `voted`, which is before they send. So it can pass with no vote delivered. The unit test of the ballots covers that rule.
 
 The review did not examine the options of the commands, the demo, or the contract's own tests.
+
+## A second review, on real processes
+
+Another independent review ran the contract, the market and five judges on anvil. It reproduced two ways for a convicted liar to keep its stake. Both are fixed, with no change to the contract.
+
+### 5. Old votes crowd out real ones
+
+A vote signed only a request and its true answer, and accusations make votes public. A liar signed false replies of its own to 96 such requests, and posted two old votes with each. That filled the 64 places that the market keeps for each of three judges, with no quorum. The real votes were then dropped, with 200 OK.
+
+A vote now has a `seal`: the judge's signature of the worker, the request and the truth, under a tag of its own. So only a judge can fill its places. Evicting the oldest vote was rejected, since the liar can post faster than judges repeat. The test is `a_vote_against_one_worker_cannot_be_turned_against_another`.
+
+### 6. A restore leaves a veto for good
+
+One judge was away while the rest accused a liar, and a restore then lost the verdict. The judge came back, had no bundle to fetch, and objected. It ignored a bundle that was copied into its folder. The manual said to have the market refuse tickets, which `shardproof market` cannot do.
+
+A judge now replays each `*.bundle` in its folder that has no vote, even while the service is down. It trusts that file no more than one from the service, and tries a half-copied one again. The test is `a_bundle_that_is_handed_over_gets_a_vote_once_it_convicts`.
+
+People must still hand the bundle over before the liar's unbonding ends. Judges do not serve bundles to each other, since that would need a private channel between them.

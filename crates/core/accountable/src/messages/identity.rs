@@ -29,6 +29,8 @@ pub enum Domain {
     Note,
     /// A worker's naming of its owner, to a contract that holds stakes.
     Stake,
+    /// A judge's naming of the worker that its vote is against.
+    Vote,
 }
 
 impl Domain {
@@ -41,6 +43,7 @@ impl Domain {
             Self::Receipt => "shardproof/1/receipt\0",
             Self::Note => "shardproof/1/note\0",
             Self::Stake => "shardproof/1/stake\0",
+            Self::Vote => "shardproof/1/vote\0",
         };
         let hash = Keccak256::new().chain_update(tag).chain_update(signer.0).chain_update(body);
         Message::from_digest(hash.finalize().into())
@@ -133,6 +136,7 @@ mod tests {
             Domain::Receipt,
             Domain::Note,
             Domain::Stake,
+            Domain::Vote,
         ];
         for (i, made_for) in domains.into_iter().enumerate() {
             let signature = identity.sign(made_for, b"body");

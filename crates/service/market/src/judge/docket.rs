@@ -1,6 +1,7 @@
 //! A judge's folder: `DIGEST.vote` for each bundle that convicted, and `DIGEST.bundle` beside it.
 //!
 //! Losing it is safe. The judge then objects, until it has replayed the bundle again.
+//! A bundle with no vote beside it has been handed over, and is replayed like any other.
 
 use std::collections::BTreeMap;
 use std::fs::{self, DirBuilder, File};
@@ -8,16 +9,18 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use shardproof_circuit::Digest;
 use shardproof_local::files::{self, SECRET};
-use shardproof_protocol::{Address, api::MAX_CELLS};
+use shardproof_protocol::{Address, Identity, api::MAX_CELLS};
 
-use crate::Vote;
+use super::adjourned::Adjourned;
+use crate::{Charge, Vote};
 
 pub(super) struct Docket {
     dir: PathBuf,
-    votes: Mutex<BTreeMap<Digest, Vote>>,
+    /// By the path of the bundle.
+    votes: Mutex<BTreeMap<PathBuf, Vote>>,
     _lock: File,
 }
 
@@ -28,8 +31,7 @@ impl Docket {
         _lock.try_lock().context("another judge is using it")?;
         let read = |path: &Path| {
             let vote: Vote = serde_json::from_slice(&fs::read(path).ok()?).ok()?;
-            let evidence = path.file_stem()?.to_str()?.parse().ok()?;
-            (vote.judge == judge && vote.is_sound()).then_some((evidence, vote))
+            (vote.judge == judge && vote.is_sound()).then(|| (path.with_extension("bundle"), vote))
         };
         let mut votes = BTreeMap::new();
         for entry in fs::read_dir(dir)? {
@@ -56,18 +58,46 @@ impl Docket {
 
     /// The bundle is the judge's defence of its vote, so it is kept first.
     pub(super) fn file(&self, evidence: Digest, vote: Vote, bundle: &Path) -> Result<()> {
-        fs::rename(bundle, self.dir.join(format!("{evidence}.bundle")))?;
-        files::write(
-            &self.dir.join(format!("{evidence}.vote")),
-            serde_json::to_vec(&vote)?,
-            SECRET,
-        )?;
-        self.held().insert(evidence, vote);
+        let kept = self.bundle(evidence);
+        fs::rename(bundle, &kept)?;
+        self.record(kept, vote)
+    }
+
+    /// Votes for each bundle in the folder that has no vote yet, if `replay` convicts.
+    pub(super) async fn hear_handed(
+        &self,
+        judge: &Identity,
+        adjourned: &mut Adjourned<PathBuf>,
+        replay: impl AsyncFn(&Path) -> Result<Charge>,
+    ) -> Result<()> {
+        let paths = fs::read_dir(&self.dir)?.map(|entry| Ok(entry?.path()));
+        let mut bundles = paths.collect::<Result<Vec<_>>>()?;
+        bundles.retain(|path| path.extension().is_some_and(|it| it == "bundle"));
+        bundles.retain(|path| !self.held().contains_key(path));
+        let hear = async |bundle: &PathBuf| {
+            let charge = replay(bundle).await.with_context(|| bundle.display().to_string())?;
+            let worker = charge.worker;
+            ensure!(self.has_room_for(worker), "{worker} has been convicted often enough");
+            self.record(bundle.clone(), Vote::sign(judge, charge))?;
+            tracing::info!(%worker, "voted: {} convicts", bundle.display());
+            Ok(())
+        };
+        adjourned.hear_due(bundles, hear).await;
         Ok(())
     }
 
+    fn record(&self, bundle: PathBuf, vote: Vote) -> Result<()> {
+        files::write(&bundle.with_extension("vote"), serde_json::to_vec(&vote)?, SECRET)?;
+        self.held().insert(bundle, vote);
+        Ok(())
+    }
+
+    fn bundle(&self, evidence: Digest) -> PathBuf {
+        self.dir.join(format!("{evidence}.bundle"))
+    }
+
     pub(super) fn has(&self, evidence: Digest) -> bool {
-        self.held().contains_key(&evidence)
+        self.held().contains_key(&self.bundle(evidence))
     }
 
     pub(super) fn convicts(&self, worker: Address) -> bool {
@@ -83,7 +113,41 @@ impl Docket {
         self.held().values().copied().collect()
     }
 
-    fn held(&self) -> MutexGuard<'_, BTreeMap<Digest, Vote>> {
+    fn held(&self) -> MutexGuard<'_, BTreeMap<PathBuf, Vote>> {
         self.votes.lock().expect("nothing panics under this lock")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+    use std::time::Duration;
+
+    use super::*;
+    use crate::vote::tests::charge;
+
+    #[tokio::test]
+    async fn a_bundle_that_is_handed_over_gets_a_vote_once_it_convicts() {
+        let (dir, judge) = (tempfile::tempdir().unwrap(), Identity::from_seed([9; 32]));
+        let (charge, evidence, replays) = (charge(1), Digest([7; 32]), Cell::new(0));
+        let replay = async |bundle: &Path| {
+            replays.set(replays.get() + 1);
+            ensure!(fs::read(bundle)? == b"whole", "it is cut short");
+            Ok(charge)
+        };
+        let mut adjourned = Adjourned::new(Duration::ZERO);
+        let docket = Docket::open(dir.path(), judge.address()).unwrap();
+        for (copied, expected) in [("wh", (1, false)), ("whole", (2, true)), ("whole", (2, true))] {
+            fs::write(dir.path().join(format!("{evidence}.bundle")), copied).unwrap();
+            docket.hear_handed(&judge, &mut adjourned, &replay).await.unwrap();
+            assert_eq!((replays.get(), docket.convicts(charge.worker)), expected);
+        }
+
+        // Dropping it would leave the lock to any child that another test is just starting.
+        docket._lock.unlock().unwrap();
+        let docket = Docket::open(dir.path(), judge.address()).unwrap();
+        docket.hear_handed(&judge, &mut adjourned, &replay).await.unwrap();
+        assert_eq!((replays.get(), docket.votes()), (2, vec![Vote::sign(&judge, charge)]));
+        assert!(docket.has(evidence));
     }
 }

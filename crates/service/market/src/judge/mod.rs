@@ -3,31 +3,29 @@
 //! Objecting protects honest workers from everybody else together, so it needs nothing but the chain.
 //! Whatever comes from the service is read and replayed by [children](Clerk), which may hang or die.
 
+mod adjourned;
 mod clerk;
 mod docket;
 
-use std::collections::BTreeMap;
 use std::convert::Infallible;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use alloy_primitives::U256;
 use alloy_provider::Provider;
 use anyhow::{Context, Result, ensure};
 use shardproof_circuit::Digest;
-use shardproof_protocol::{Identity, api::VerdictSummary};
+use shardproof_protocol::{Address, Identity};
 use shardproof_relay::Signer;
 use tokio::time::{Instant, sleep};
 
+use adjourned::Adjourned;
 pub use clerk::Clerk;
 use docket::Docket;
 
 use crate::duty::{each, repeat};
 use crate::{Contract, Counter, Vote, Wallet, calls, ether, unix_seconds};
 
-/// A verdict that gave no vote is heard again after so many periods, and twice as many each time.
-const FIRST_PAUSE: u32 = 2;
-const LONGEST_PAUSE: Duration = Duration::from_secs(3600);
 /// More than a block has room to accuse.
 const OBJECTIONS_AT_ONCE: usize = 500;
 /// The limit of a transaction with one.
@@ -71,10 +69,11 @@ pub async fn run(config: Config) -> Result<Infallible> {
     let wallet = Wallet::dedicated(signer, config.max_fee);
     let judge = Judge { config, wallet, bit: 1 << seat, docket };
     tracing::info!(%address, "judge started");
-    let mut adjourned = BTreeMap::new();
+    let (mut adjourned, mut handed) = (Adjourned::new(period), Adjourned::new(period));
     tokio::select! {
         never = repeat("objecting", period, async || judge.object().await) => Ok(never),
         never = repeat("hearing", period, async || judge.hear_all(&mut adjourned).await) => Ok(never),
+        never = repeat("reading its folder", period, async || judge.hear_handed(&mut handed).await) => Ok(never),
         never = repeat("voting", period, async || judge.send_votes().await) => Ok(never),
     }
 }
@@ -117,8 +116,14 @@ impl Judge {
         Ok(())
     }
 
+    /// A duty of its own, so that no service can hold it up.
+    async fn hear_handed(&self, adjourned: &mut Adjourned<PathBuf>) -> Result<()> {
+        let replay = async |bundle: &Path| self.config.clerk.replay(bundle).await;
+        self.docket.hear_handed(&self.config.key, adjourned, replay).await
+    }
+
     /// The feeds are read from their start, since a restore numbers them again.
-    async fn hear_all(&self, adjourned: &mut BTreeMap<Digest, (Instant, Duration)>) -> Result<()> {
+    async fn hear_all(&self, adjourned: &mut Adjourned<(Address, Digest)>) -> Result<()> {
         let Config { contract, clerk, period, .. } = &self.config;
         let start = Instant::now();
         let mut verdicts = clerk.verdicts().await?;
@@ -129,25 +134,16 @@ impl Judge {
             let staked = contract.staked(contract.latest().await?).await?;
             verdicts.retain(|it| staked.get(&it.worker).is_some_and(crate::Worker::is_held));
         }
-        let mut earlier = std::mem::take(adjourned);
-        adjourned.extend(verdicts.iter().filter_map(|it| earlier.remove_entry(&it.evidence)));
-        for verdict in verdicts {
-            let last = adjourned.get(&verdict.evidence).copied();
-            if last.is_none_or(|(at, pause)| at.elapsed() >= pause)
-                && let Err(error) = self.hear(&verdict).await
-            {
-                let (worker, evidence) = (verdict.worker, verdict.evidence);
-                tracing::warn!(%worker, %evidence, "no vote: {error:#}");
-                let pause = last.map_or(*period * FIRST_PAUSE, |(_, pause)| pause * 2);
-                adjourned.insert(evidence, (Instant::now(), pause.min(LONGEST_PAUSE)));
-            }
-        }
+        let cases = verdicts.iter().map(|it| (it.worker, it.evidence)).collect();
+        let hear = async |&(worker, evidence): &(Address, Digest)| {
+            self.hear(worker, evidence).await.with_context(|| format!("{evidence} about {worker}"))
+        };
+        adjourned.hear_due(cases, hear).await;
         sleep(rest).await;
         Ok(())
     }
 
-    async fn hear(&self, verdict: &VerdictSummary) -> Result<()> {
-        let (worker, evidence) = (verdict.worker, verdict.evidence);
+    async fn hear(&self, worker: Address, evidence: Digest) -> Result<()> {
         ensure!(self.docket.has_room_for(worker), "it has been convicted often enough");
         let bundle = self.docket.scratch()?;
         self.config.clerk.fetch(evidence, &bundle).await?;
