@@ -55,7 +55,14 @@ fn steps() {
     for (query, answers) in &honest().history {
         let job = JobName { tenant: "tollgate".into(), batch: 7, run: RUN };
         let (scheme, place) = (cut.key.scheme(), cut.key.place(1));
-        let request = Request { job, scheme, place, inputs: inputs.clone(), query: query.clone() };
+        let request = Request {
+            job,
+            scheme,
+            place,
+            inputs: inputs.clone(),
+            query: query.clone(),
+            is_extended: cut.key.is_extended(),
+        };
         let read = cut.inputs(1).into_iter().filter(|(kind, _)| query.reads().contains(kind));
         let read: Vec<_> = read.map(|(_, bytes)| bytes).collect();
         let (asked, truth) = (request.to_bytes(), answers[1].to_bytes());
@@ -71,10 +78,7 @@ fn steps() {
                 inputs: read.iter().map(|bytes| bytes.to_vec().into()).collect(),
             };
             seed("evidence", evidence.to_bytes());
-            seed(
-                "session",
-                pb::FromWorker::from(Report::Reply(reply)).encode_to_vec(),
-            );
+            seed("session", pb::FromWorker::from(Report::Reply(reply)).encode_to_vec());
         }
         let sources = read.into_iter().map(source).collect();
         let order = Order::Assign { request: request.into(), priority: 1, sources };
@@ -161,7 +165,8 @@ fn notes(notes: &[SignedNote; 2]) {
     let [accepted, payslip] = notes.each_ref().map(|note| serde_json::to_string(note).unwrap());
     let record =
         format!("{{\"note\":{payslip}}}\n{{\"computed\":1}}\n{{\"next_receipt\":1}}\n{{\"no");
-    let mail = pb::Mail { notes: vec![accepted], next_receipt: Some(2), ..Default::default() }.encode_to_vec();
+    let mail = pb::Mail { notes: vec![accepted], next_receipt: Some(2), ..Default::default() }
+        .encode_to_vec();
     seed("notes", [record.as_bytes(), &mail, payslip.as_bytes()].join(SEPARATOR));
 }
 

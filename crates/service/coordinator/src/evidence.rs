@@ -203,7 +203,8 @@ mod tests {
         }
         let job = JobName { tenant: "north".into(), batch: 0, run: Id::default() };
         let (place, liar) = (cut.key.place(0), Identity::from_seed([1; 32]));
-        let request = Request { job, scheme: cut.key.scheme(), place, inputs, query };
+        let request =
+            Request { job, scheme: cut.key.scheme(), place, inputs, query, is_extended: false };
         let reply = Reply::sign(&liar, request.digest(), "garbage".into());
         let held = [shard, basis, slice].map(|bytes| (Digest::of(&bytes), bytes));
         let mut judge = Judge::new(&request, held).unwrap();

@@ -1,8 +1,9 @@
 //! Which programs may talk to each other. There are two numbers, so that a change to what workers
 //! compute does not make every tenant upgrade.
 
-/// Raise it with any change to a request, an answer, a shard, a slice or a session's messages. A
-/// worker that computed an older function would be convicted for it.
+/// Raise it with any change to a request, an answer, a shard, a slice or a session's messages.
+/// Nobody signs this number. So if any answer changes, raise the request's tag too, or a worker that
+/// computed the older function would be convicted for it.
 pub const WORKER_PROTOCOL: Protocol = Protocol { name: "worker protocol", version: 6 };
 /// Raise it when an older `shardproof` would misread an answer, or would slice wrongly.
 pub const API_PROTOCOL: Protocol = Protocol { name: "API", version: 4 };

@@ -57,8 +57,15 @@ fn request() -> impl Strategy<Value = Request> {
     let table = (scalar(), scalar(), vec(scalar(), 0..3)).prop_map(|(beta, gamma, r)| {
         Query::Table { wiring: Wiring { beta, gamma, delta: beta + gamma }, r }
     });
-    (job, place, inputs, prop_oneof![Just(Query::Wires), table]).prop_map(
-        |(job, place, inputs, query)| Request { job, scheme: Scheme::Pst, place, inputs, query },
+    (job, place, inputs, prop_oneof![Just(Query::Wires), table], any::<bool>()).prop_map(
+        |(job, place, inputs, query, is_extended)| Request {
+            job,
+            scheme: Scheme::Pst,
+            place,
+            inputs,
+            query,
+            is_extended,
+        },
     )
 }
 

@@ -27,7 +27,14 @@ pub fn core(seed: u8, limits: Limits) -> Core {
 pub fn request(cut: &Fixture, chunk: u32, query: Query) -> Request {
     let inputs = cut.named_inputs(chunk);
     let job = JobName { tenant: "tollgate".into(), batch: 7, run: RUN };
-    Request { job, scheme: cut.key.scheme(), place: cut.array().place(chunk), inputs, query }
+    Request {
+        job,
+        scheme: cut.key.scheme(),
+        place: cut.array().place(chunk),
+        inputs,
+        query,
+        is_extended: cut.key.is_extended(),
+    }
 }
 
 /// The digests of a request's shard, basis and slice.

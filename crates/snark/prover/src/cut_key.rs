@@ -8,7 +8,7 @@ use shardproof_verifier::{
 
 use crate::array::most_log_lanes;
 use crate::commitment::CombiningKey;
-use crate::derivation::Derivation;
+use crate::derivation::{Derivation, solves_past_powers};
 use crate::{Array, Input, InputKind, Inputs, Place, Scheme, choose_stacking, limits, packing};
 
 const MAGIC: [u8; 8] = *b"SPcutky3";
@@ -101,6 +101,12 @@ impl CutKey {
     /// The columns of a batch of so many witnesses, which must have a [stacking](Self::stacking).
     pub fn layout(&self, witnesses: usize) -> Layout {
         self.array(self.stacking(witnesses)).layout()
+    }
+
+    /// Whether its shards may be [extended](crate::Shard::is_extended).
+    pub fn is_extended(&self) -> bool {
+        let relation = &self.verifying.relation;
+        KeptConstraints::go_with(relation) || solves_past_powers(relation)
     }
 
     /// That of the setup that it was made from.

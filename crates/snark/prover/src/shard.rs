@@ -233,6 +233,12 @@ impl Shard {
         &self.relation
     }
 
+    /// Whether it keeps constraints or solves past a power. The first chunk function refuses it then.
+    pub fn is_extended(&self) -> bool {
+        let derivations = [&self.derivation, &self.definitions];
+        !self.kept.is_empty() || derivations.iter().any(|it| it.leaves_out_powers(&self.relation))
+    }
+
     /// About how much memory this holds.
     pub fn memory_bytes(&self) -> usize {
         let lists = [&self.given, &self.wired, &self.listing, &self.reading];

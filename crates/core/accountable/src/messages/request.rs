@@ -10,10 +10,14 @@ use shardproof_verifier::encoding::Reader;
 use crate::Id;
 use crate::messages::fields::{read_field, write_field};
 
-/// Names the version of the chunk function too. A judge of another version must not replay it.
-const TAG: [u8; 21] = *b"shardproof/4/request\0";
-/// Of a request whose key has several slots. For the others, the chunk function is that of version 4.
-const STACKED_TAG: [u8; 21] = *b"shardproof/5/request\0";
+/// Each tag, with whether its request is stacked and whether it is extended. A tag names one chunk
+/// function for good: any other answer to any input, even to one that was refused, takes a new tag.
+const TAGS: [([u8; 21], (bool, bool)); 4] = [
+    (*b"shardproof/4/request\0", (false, false)),
+    (*b"shardproof/5/request\0", (true, false)),
+    (*b"shardproof/6/request\0", (false, true)),
+    (*b"shardproof/7/request\0", (true, true)),
+];
 
 /// One run of one of a tenant's batches.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -53,13 +57,16 @@ pub struct Request {
     pub inputs: Inputs,
     /// The step, with every challenge that it depends on.
     pub query: Query,
+    /// Without this, an [extended](shardproof_prover::Shard::is_extended) shard is malformed.
+    pub is_extended: bool,
 }
 
 impl Request {
     /// The request's one encoding.
     pub fn to_bytes(&self) -> Vec<u8> {
-        let Self { job, scheme, place, inputs, query } = self;
-        let mut out = if place.stack.is_some() { STACKED_TAG } else { TAG }.to_vec();
+        let Self { job, scheme, place, inputs, query, is_extended } = self;
+        let tag = TAGS.iter().find(|(_, kind)| *kind == (place.stack.is_some(), *is_extended));
+        let mut out = tag.expect("each kind has a tag").0.to_vec();
         job.write(&mut out);
         out.extend([*scheme as u8, place.log_rows, place.log_chunk]);
         out.extend(place.chunk.to_be_bytes());
@@ -72,11 +79,9 @@ impl Request {
     /// Accepts exactly what [`Self::to_bytes`] writes.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, DecodeError> {
         let from = &mut Reader::new(bytes);
-        let is_stacked = match from.bytes()? {
-            TAG => false,
-            STACKED_TAG => true,
-            _ => return Err(DecodeError::Header("version")),
-        };
+        let tag: [u8; 21] = from.bytes()?;
+        let known = TAGS.into_iter().find(|(known, _)| *known == tag);
+        let (_, (is_stacked, is_extended)) = known.ok_or(DecodeError::Header("version"))?;
         let job = JobName::read(from)?;
         let [scheme, log_rows, log_chunk] = from.bytes()?;
         let chunk = u32::from_be_bytes(from.bytes()?);
@@ -87,6 +92,7 @@ impl Request {
             place: Place { log_rows, log_chunk, chunk, stack },
             inputs: Inputs::read(from)?,
             query: Query::from_bytes(from.rest()).or(Err(DecodeError::Header("query")))?,
+            is_extended,
         })
     }
 

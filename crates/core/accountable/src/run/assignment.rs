@@ -38,7 +38,8 @@ impl Assignment {
     pub fn request(&self, chunk: u32, query: &Query) -> Request {
         let (job, scheme, place) = (self.job.clone(), self.key.scheme(), self.array().place(chunk));
         let inputs = self.inputs[chunk as usize].clone().expect("the chunk's inputs have arrived");
-        Request { job, scheme, place, inputs, query: query.clone() }
+        let is_extended = self.key.is_extended();
+        Request { job, scheme, place, inputs, query: query.clone(), is_extended }
     }
 
     pub(crate) fn combiner(&self) -> Arc<Combiner> {

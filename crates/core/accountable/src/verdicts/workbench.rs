@@ -54,17 +54,24 @@ impl Workbench {
 
     fn work(
         &mut self,
-        Request { scheme, place, inputs, query, .. }: &Request,
+        Request { scheme, place, inputs, query, is_extended, .. }: &Request,
         read: impl Fn(Digest) -> Result<Bytes, Stop>,
     ) -> Result<Answer, Stop> {
         let all =
             |kind| inputs.among(&[kind]).map(|it| read(it.digest)).collect::<Result<Vec<_>, _>>();
-        let chunk = once(&mut self.chunk, || {
-            let shard = once(&mut self.shard, || {
+        let shard = Arc::clone(match &self.chunk {
+            Some(chunk) => chunk.shard(),
+            None => once(&mut self.shard, || {
                 Shard::from_bytes(&all(InputKind::Shard)?[0]).map(Arc::new).map_err(Stop::Refused)
-            })?;
+            })?,
+        });
+        // Checked each time, since a request with another tag may have left the shard here.
+        if !is_extended && shard.is_extended() {
+            return Err(Stop::Refused(Refusal::MalformedShard));
+        }
+        let chunk = once(&mut self.chunk, || {
             let slices = all(InputKind::Slice)?;
-            Chunk::new(*place, shard.clone(), &slices).map_err(Stop::Refused)
+            Chunk::new(*place, shard, &slices).map_err(Stop::Refused)
         })?;
         if !query.reads().contains(&InputKind::Basis) {
             return Ok(chunk.answer(query, None));

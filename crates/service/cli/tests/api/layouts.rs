@@ -12,7 +12,7 @@ use crate::service::{SMALL, Service, Shape, by};
 use crate::upgrade::{install_earlier, install_ours, stop_and_start};
 
 /// A chain of so many fifth powers of the public wire 1. Constraint `n` defines wire `n + 2`.
-fn powers(count: u32) -> Vec<u8> {
+pub fn powers(count: u32) -> Vec<u8> {
     let words = |words: &[u32]| Vec::from_iter(words.iter().flat_map(|word| word.to_le_bytes()));
     let wires = (0..count).flat_map(|at| [0, 0, 1, 1, 1, 2, 2, 0, 3].map(|it| 1 + 3 * at + it));
     let sides = wires.flat_map(|wire| words(&[1, wire, 1, 0, 0, 0, 0, 0, 0, 0])).collect();

@@ -56,6 +56,7 @@ mod spans;
 mod stacked;
 mod stopped;
 mod storage;
+mod tags;
 mod twins;
 mod upgrade;
 mod uploads;

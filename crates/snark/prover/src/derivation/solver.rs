@@ -16,6 +16,12 @@ use crate::symbolic::Graph;
 /// out as a tree.
 const MAX_DEPENDENT_NODES: usize = 64;
 
+/// Shards of any other relation were cut without this, and must come out the same. Adding a relation
+/// here changes the chunk function, and so takes new tags for requests.
+pub(crate) fn solves_past_powers(relation: &Relation) -> bool {
+    R1csLayout::of(relation) == Some(R1csLayout::Quintic) || *relation == *lookup_layout::RELATION
+}
+
 pub(super) struct Solver<'a> {
     relation: &'a Relation,
     /// For each node, the cells that it reads.
@@ -28,12 +34,13 @@ pub(super) struct Solver<'a> {
 
 impl<'a> Solver<'a> {
     pub fn new(relation: &'a Relation) -> Self {
+        Self::with(relation, solves_past_powers(relation))
+    }
+
+    pub fn with(relation: &'a Relation, leaves_out_powers: bool) -> Self {
         let polynomials = relation.polynomials();
         let mut powers = Vec::new();
-        // Shards of any other relation were cut without this, and must come out the same.
-        if R1csLayout::of(relation) == Some(R1csLayout::Quintic)
-            || *relation == *lookup_layout::RELATION
-        {
+        if leaves_out_powers {
             let degrees = polynomials.degrees_in_cells();
             powers.extend(polynomials.ids().filter_map(|id| {
                 match polynomials.nodes()[id.index()] {
