@@ -91,3 +91,23 @@ Then slices came late for everybody, the backstop copied up to four requests in 
 ## The fourth question
 
 **With a store for each cell, does a cell keep its sixth of the target within 10 s, and with which cut?** Such cells share little, so two of them with a third of the fleet can answer.
+
+336 workers ran the code of the third question, with 24 tenants on twelve machines. **This time no machine had IFMA,** so a batch took the workers about 59 core-seconds. Every proof verified.
+
+| chunks of `payments` | batches a second in each cell | median | 90% | slowest | within 10 s | between barriers |
+|---:|---:|---:|---:|---:|---:|---:|
+| 39 | 2.5 | 15.0 | 28.2 | 46.8 | 2% | 0.77 s |
+| 77 | 1.25 | 7.6 | 10.6 | 28.6 | 84% | 0.74 s |
+
+The stores were no longer the limit, and nothing collapsed. Two other things were.
+
+- **Stragglers at the three heavy barriers.** With one worker in twenty straggling, nearly every job has one. With 39 chunks half of the answers to `wires`, `helper` and `open` were in after 1.3, 0.45 and 0.8 s, and the last after 3.5, 1.9 and 1.9 s. A hedge is due only once the step is clearly late, and often goes to a worker without the keys.
+- **The leader's core thread.** A request cost it 0.17 ms with 15 live runs, and 0.6 ms with 45, when it was 87% busy. So finer chunks, which shorten the first wait, bring on the second.
+
+The two rows differ in both cut and rate, so they do not say what each gave.
+
+## The fifth question
+
+Since then slicing is two to three times as fast, a stalled queue borrows no workers, and keys no longer hold up a worker's slices.
+
+**With six stores, does the whole fleet carry 15 batches a second through both kills? If the times are missed, at what rate do they hold?**
