@@ -143,6 +143,8 @@ are not kept up to date with the code; [`docs/`](../docs) is. Several cite `scri
 | [review-market](review-market.md) | What did one find in the market and its contract? |
 | [review-spans](review-spans.md) | What did one find in spans? |
 | [review-noir](review-noir.md) | What did one find in the lowering of Noir? |
+| [review-market-and-manual](review-market-and-manual.md) | What did one find by running attacks on the market, and by following the manual? |
+| [review-arithmetic](review-arithmetic.md) | What did one find in the kernels, slicing, the cage and the patch to Garage? |
 | [stacked-service-review](stacked-service-review.md) | What did one find in the blame and pay of stacked runs? |
 | [review-garage-lots-and-lending](review-garage-lots-and-lending.md) | What did one find in Garage's patch, lots, lending and the autoscaler? |
 | [review-scheduler-and-tests](review-scheduler-and-tests.md) | Which hostile workers beat the event-driven scheduler? |

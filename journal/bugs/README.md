@@ -152,6 +152,7 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [Three keys spoiled nine attempts](one-key-spoils-many-attempts.md)
 - [One liar's false lots made many bundles at once](one-liar-many-bundles.md)
 - [One job froze the fleet, even once it was cancelled](one-request-freezes-the-fleet.md)
+- [One tag named two chunk functions](one-tag-two-functions.md)
 - [One verdict that could not be shown hid all before it](one-verdict-hides-the-earlier.md)
 - [An elected coordinator hung for ever, and kept the term](opening-hangs.md)
 - [A worker's slices let a repeated call restart a cancelled job](other-slices-restart-a-job.md)

@@ -116,16 +116,21 @@ pub(crate) fn serve() -> wasmtime::Result<ExitCode> {
 #[cfg(target_os = "linux")]
 fn lock() -> wasmtime::Result<()> {
     use libc::*;
-    use seccompiler::{BpfProgram, SeccompAction, SeccompFilter, apply_filter};
+    use seccompiler::{BpfProgram, SeccompAction, SeccompFilter, SeccompRule, apply_filter};
+    use seccompiler::{SeccompCmpArgLen::Dword, SeccompCmpOp, SeccompCondition};
     let allowed = [
         &[SYS_read, SYS_write, SYS_close, SYS_exit, SYS_exit_group][..],
         &[SYS_brk, SYS_mmap, SYS_mremap, SYS_mprotect, SYS_madvise, SYS_munmap],
         // For the image of a calculator's memory.
-        &[SYS_memfd_create, SYS_ftruncate, SYS_lseek, SYS_fcntl],
+        &[SYS_memfd_create, SYS_ftruncate, SYS_lseek],
         &[SYS_rt_sigaction, SYS_rt_sigprocmask, SYS_rt_sigreturn, SYS_sigaltstack],
         &[SYS_futex, SYS_membarrier, SYS_getrandom, SYS_clock_gettime],
     ];
-    let rules = allowed.concat().into_iter().map(|call| (call, Vec::new())).collect();
+    // That image is sealed. Other commands of `fcntl` could send a signal to another process.
+    let sealing = SeccompCondition::new(1, Dword, SeccompCmpOp::Eq, F_ADD_SEALS as u64)?;
+    let sealing = (SYS_fcntl, vec![SeccompRule::new(vec![sealing])?]);
+    let rules = allowed.concat().into_iter().map(|call| (call, Vec::new()));
+    let rules = rules.chain([sealing]).collect();
     let (refuse, processor) =
         (SeccompAction::Errno(EPERM as u32), std::env::consts::ARCH.try_into()?);
     let filter = SeccompFilter::new(rules, refuse, SeccompAction::Allow, processor)?;
@@ -145,13 +150,15 @@ mod tests {
     #[test]
     fn behind_the_lock_no_key_can_be_read_or_destroyed_and_no_socket_made() {
         let key = tempfile::NamedTempFile::new().unwrap();
-        let path = key.path().to_owned();
+        let (path, open) = (key.path().to_owned(), tempfile::tempfile().unwrap());
         let caged = std::thread::spawn(move || {
             super::lock().unwrap();
-            [fs::read(&path).map(drop), fs::remove_file(&path), UnixDatagram::unbound().map(drop)]
+            let (socket, by_fcntl) =
+                (UnixDatagram::unbound().map(drop), open.try_clone().map(drop));
+            [fs::read(&path).map(drop), fs::remove_file(&path), socket, by_fcntl]
         });
         let refusals = caged.join().unwrap().map(|it| it.map_err(|error| error.kind()));
-        assert_eq!(refusals, [Err(PermissionDenied); 3]);
+        assert_eq!(refusals, [Err(PermissionDenied); 4]);
         fs::read(key.path()).unwrap();
     }
 }
