@@ -111,3 +111,37 @@ The two rows differ in both cut and rate, so they do not say what each gave.
 Since then slicing is two to three times as fast, a stalled queue borrows no workers, and keys no longer hold up a worker's slices.
 
 **With six stores, does the whole fleet carry 15 batches a second through both kills? If the times are missed, at what rate do they hold?**
+
+**The rate is met, and the times are missed.** ab83db4 ran on 181 machines with IFMA, 18 of them for the stores. Their hosts were crowded: under load, many of the coordinators and stores waited for a core about as long as they ran.
+Before the runs we replaced the two coordinators' machines that waited most. The workers joined about a minute before the first run, and the second followed on the same fleet. [results/target](../results/target) has both.
+
+| batches a second | chunks of `payments` | batches | median | 90% | 99% | slowest | within 10 s |
+|---:|---:|---:|---:|---:|---:|---:|---:|
+| 7.5, with no kill | 77 | 750 | 4.9 | 11.8 | 20.6 | 23.1 | 83% |
+| 15, with both | 39 | 4,600 | 7.7 | 12.8 | 19.0 | 35.8 | 73% |
+
+In the second run cell 0's leader was killed after 145 s, and started again 20 s later. Another led after 1.2 s. One store's etcd and Garage were killed after 225 s, and stayed down. No ten seconds after the first made fewer than 12 proofs a second.
+Every proof verified. The 34 convicts had all logged a lie, and every spoiler was among them. The benchmark replayed 32 of those verdicts before it ended. A batch took the workers 24 core-seconds, so they were about a third busy.
+
+**What stops it is the busiest cell.** A tenant goes to the cell with the fewest tenants, whatever it sends, so one cell got 26% of the batches and another 10%.
+
+| a cell's batches a second | 1.4 | 2.0 | 2.4 | 2.5, and the killed leader | 2.7 | 3.9 |
+|---|---:|---:|---:|---:|---:|---:|
+| median | 4.8 | 6.9 | 6.1 | 8.8 | 7.4 | 10.4 |
+| of that, between barriers | 0.5 | 1.3 | 1.1 | 2.2 | 1.8 | 3.4 |
+| within 10 s | 97% | 89% | 93% | 65% | 84% | 44% |
+| within 10 s at half the rate, with twice the chunks | 96% | 98% | 99% | 97% | 100% | 40% |
+
+That cell's core thread was 70 to 85% busy, at 2,000 requests a second. Half the rate with twice the chunks is about as many requests, and it was as late. The other five cells then had 98% within 10 s.
+So no rate that we tried kept 99% within 10 s. We did not try 7.5 a second with 39 chunks, which looks the likeliest. The default cut for this fleet has 156 chunks, and would be worse than either.
+
+`sha256` has three times the rows, and its median was 11.4 s. A spoiled job's was 11.2 s, and 1.2% of the jobs were spoiled, so those alone nearly use up the 1%.
+
+What to try, in this order:
+
+1. Find why a request costs the core thread 0.4 ms here, against 0.03 ms with tiny chunks on one machine.
+2. Cut a circuit for its cell's load as well as its workers, and place tenants by what they send.
+3. Hedge a straggler sooner at the three heavy barriers, and [overlap a spoiled job's attempts](spoiled-jobs.md).
+
+Two things went unexplained in the run on two stores. Workers got a slice with another digest eight times, and refused it. One Garage node answered 422 reads of four blobs with "version is deleted".
+The runs of the last three questions took 725 core-hours.
