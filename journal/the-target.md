@@ -83,7 +83,7 @@ Keys now have a budget, and spare workers stay in their cells. The model of one 
 
 **Do 1,000 real workers now carry 15 batches a second? Which size of chunk gives the shorter tail, and what do the two kills cost?** The collapse did not show on a quarter of the fleet, so no smaller one can answer.
 
-**It collapsed again, to 5.9 proofs a second,** with a median of 23 s. That was with 78 chunks, on two stores, and the load began 30 s after the workers had joined.
+**It collapsed again, to 5.9 proofs a second** over the first 106 s, and 4.9 by the time we stopped. The median of those that ended was 23 s. That was with 78 chunks, on two stores, and the load began 30 s after the workers had joined.
 This time keys were not first. In the first 20 s a cell awaited only 30 to 50 MB of them, yet its jobs already piled up. The workers' CPU was about 7% busy.
 Each Garage had to take 7.5 jobs a second, or about 200 PUTs. A cell wrote three to six marks a second, and a job spent 4.2 s between barriers.
 Then slices came late for everybody, the backstop copied up to four requests in five, and most workers were marked unresponsive. Lending moved workers towards the stalled queues, and left one cell with 55.
@@ -121,7 +121,7 @@ Before the runs we replaced the two coordinators' machines that waited most. The
 | 15, with both | 39 | 4,600 | 7.7 | 12.8 | 19.0 | 35.8 | 73% |
 
 In the second run cell 0's leader was killed after 145 s, and started again 20 s later. Another led after 1.2 s. One store's etcd and Garage were killed after 225 s, and stayed down. No ten seconds after the first made fewer than 12 proofs a second.
-Every proof verified. The 34 convicts had all logged a lie, and every spoiler was among them. The benchmark replayed 32 of those verdicts before it ended. A batch took the workers 24 core-seconds, so they were about a third busy.
+Every proof verified. The 34 convicts had all logged a lie, and every spoiler was among them. Two of those verdicts came before the load began, and the benchmark replayed the other 32. A batch took the workers 24 core-seconds, so they were about a third busy.
 
 **What stops it is the busiest cell.** A tenant goes to the cell with the fewest tenants, whatever it sends, so one cell got 26% of the batches and another 10%.
 
