@@ -6,9 +6,61 @@ The machine had 32 cores, and was busy with other work. A run with no `--faults`
 Every commit that this page names under "With the fixes", but for 1d2e3f7, was a step on the way to 1d2e3f7 and is **not in the history**. So those runs cannot be repeated on the same code.
 7702f26+ is that step with the `deploy/` scripts of 51f2683.
 
+## With Noir, pay for lots and a budget for keys, on 1907ffe0
+
+Somebody who wrote none of the service made these 14 runs, and repeated none. The machine's load was between 20 and 190.
+
+- On 1907ffe0, eight runs had 60 minutes of faults or overload, 572,929 calls, 29,705 jobs, 571 faults, 27,277 verified proofs and 392 verdicts. No promise broke.
+- On ab83db48, five commits earlier, six runs had 29 minutes. **P107 broke once, and no later commit addresses that.** No proof was wrong, and no job was lost.
+
+| commit | `scripts/check-promises` | calls | jobs | faults | terms | proofs verified | verdicts | broken (cases) |
+|---|---|---|---|---|---|---|---|---|
+| ab83db48 | `--seed 985190 --minutes 5 --cells 3 --faults plain,overload` | 112,407 | 10,697 | 92 | 52 | 10,443 | 35 | P107 (1) |
+| ab83db48 | `--seed 464430 --minutes 5 --faults plain,bucket-rollback,etcd-lost,backup,both-back --pace 1.5` | 45,622 | 957 | 55 | 14 | 797 | 34 | none |
+| ab83db48 | `--seed 554591 --minutes 5 --faults load` | 64,513 | 11,283 | 17 | 1 | 11,079 | 25 | none |
+| ab83db48 | `--seed 134000 --minutes 5 --faults plain,staged --pace 2` | 43,268 | 1,004 | 137 | 21 | 842 | 30 | none |
+| ab83db48 | `--seed 784945 --minutes 5 --faults plain,staged --embedded --pace 2` | 38,294 | 1,831 | 143 | 19 | 1,562 | 56 | none |
+| ab83db48 | `--seed 335476 --minutes 4 --faults one-member` | 44,006 | 1,851 | 29 | 1 | 1,541 | 19 | none |
+| 1907ffe0 | `--seed 882683 --minutes 5 --cells 3 --faults plain,overload` | 87,897 | 6,622 | 85 | 66 | 6,413 | 34 | none |
+| 1907ffe0 | `--seed 655486 --minutes 8 --pace 2` | 64,272 | 1,686 | 168 | 33 | 1,406 | 42 | none |
+| 1907ffe0 | `--seed 429732 --minutes 7 --faults load` | 73,289 | 10,737 | 11 | 2 | 10,453 | 39 | none |
+| 1907ffe0 | `--seed 685868 --minutes 7 --faults staged` | 56,716 | 2,271 | 11 | 3 | 1,861 | 52 | none |
+| 1907ffe0 | `--seed 406170 --minutes 9 --cells 3 --faults plain,bucket-rollback,etcd-lost,backup,both-back` | 90,168 | 1,668 | 46 | 54 | 1,459 | 49 | none |
+| 1907ffe0 | `--seed 749685 --minutes 8 --faults plain,bucket-rollback,etcd-lost,backup,both-back --embedded --pace 2` | 42,200 | 1,783 | 88 | 16 | 1,472 | 62 | none |
+| 1907ffe0 | `--seed 533135 --minutes 8 --cells 2 --faults plain,drill` | 78,394 | 2,713 | 154 | 45 | 2,309 | 54 | none |
+| 1907ffe0 | `--seed 246801 --minutes 8 --faults bucket-rollback,etcd-lost,backup,both-back` | 79,993 | 2,225 | 8 | 8 | 1,904 | 60 | none |
+
+Seed 882683 had broken four promises on 04d9da7b, and ran with that commit's check, so with the same clients. All other seeds are fresh.
+Their clients also send Noir batches, and leave gaps under `span --only`. On 1907ffe0 there were 342 proofs of Noir programs and 84 unproved receipts with lots.
+A trial of those clients, `--seed 612489 --minutes 2 --faults kill --pace 0.3` on an unmerged build, broke nothing.
+
+### The failure
+
+In seed 985190, a job of a tenant with a reserved share took 10.9 s of calm time beside a backlog, against its target of 10 s.
+One Garage node had been wiped and another restarted, and no cell could keep a leader until 27 s after the last fault. The job came 6 s later, 0.8 s into a new term.
+Two workers logged its first requests within 14 ms of each other, 10.0 s after they had joined that term. All the rest took 1.6 s.
+So the bucket that had just returned may have held reads of its inputs. That was not established.
+
+### What was not judged
+
+- **P89 among plain faults.** In seed 882683 neither flood had enough calm time for a rate, so its pass does not show that the earlier fall is gone. In seed 985190 one flood had 41.2 proofs a second against 54.5 afterwards, where the limit is 40.9. With no plain faults, all three floods were faster than the busy phases around them.
+- **P112, ten times.** Eight times the client stopped watching early, for a disaster or a scene. In seeds 985190 and 655486 the batch was last seen live after 50 and 70 s, too little of which was calm.
+- **P77, once.** In seed 134000 a registration on the slow store had not ended after 212 s of plain faults.
+
+Published work was lost only where the promises allow it: since the backup when every disk was destroyed, and under `restore --accept-loss`.
+
+### Tests and documents that had changed
+
+The changes to existing tests from a4579d19 to 1907ffe0 were read. None eases a fault test's limit, timing, workload or seed.
+
+- A late seed of the simulator runs on, and still fails.
+- The test of direct uploads now has one coordinator and a Garage that never syncs. Three tests of claims choose a worker whose answer was used. Four tests that compare times run alone. Their assertions are the same.
+- The bound on waiting was weakened for the budget for keys, and its formula then restored. But a job may now first wait 30 s for keys, unless it has the earliest turn.
+- A witness that waits for a span now counts twice towards the quota, and `span --only` may give a batch its own proof after all.
+
 ## Plain faults and overload together, on 04d9da7b
 
-Somebody who wrote none of the service made one run, with a fresh seed, and did not repeat it. **Four promises broke, and all four are open.** No proof was wrong, and no job was lost.
+Somebody who wrote none of the service made one run, with a fresh seed, and did not repeat it. **Four promises broke.** The section above has this seed after their fixes. No proof was wrong, and no job was lost.
 
 | commit | `scripts/check-promises` | calls | jobs | faults | terms | proofs verified | verdicts | broken (cases) |
 |---|---|---|---|---|---|---|---|---|
