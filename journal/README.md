@@ -134,6 +134,7 @@ are not kept up to date with the code; [`docs/`](../docs) is. Several cite `scri
 | [the-target](the-target.md) | What stops 64 rollups from sharing 1,000 workers? |
 | [baseline-fleet](baseline-fleet.md) | How long do plain rows, JSON inputs and 2^30 gates take on 256 distant cores? |
 | [promise-runs](promise-runs.md) | What did each run of the check of the promises find? |
+| [simulator-runs](simulator-runs.md) | Which of 97,100 fresh seeds failed? |
 | [reviews](reviews.md) | What did each independent review up to 80150ee find, and what became of it? |
 | [review-known-bugs](review-known-bugs.md) | What did an independent review find in the fixes since 80150ee, and in the tests that changed? |
 | [review-rows-and-inputs](review-rows-and-inputs.md) | What did another find in the quintic layout and the calculators? |

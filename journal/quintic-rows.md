@@ -100,3 +100,7 @@ Both versions shared one core of a very busy Zen 4, so a figure may be off by a 
 | `sha256` | 0.50, 0.51 | 0.43, 0.48 |
 | `curve` | 0.92, 1.03 | 0.92, 1.00 |
 | `bigint` | 0.81, 0.93 | 1.02, 1.14 |
+
+## Twenty million constraints
+
+On 1907ffe, `convert --layout quintic` took 24 s and 4.05 GiB for the benchmark's 19.9 million constraints of `payments`. That is one run on eight cores. The aims were 90 s and 4 GiB.

@@ -1,0 +1,19 @@
+# 97,100 fresh seeds on 1907ffe
+
+We aimed for 100,000, and ran out of time. Of every 50, about 21 were plain, 21 had `--scheme powers`, four `--stacked`, three `--cells 3`, and one both of those. About half were from 10^12 on, where the metadata store is lost or rolled back.
+
+Ten failed. Replay one with `shardproof-lab simulate --seeds 1 --first SEED` and its options.
+
+| seed | options | what happened |
+|---:|---|---|
+| 185079670 | | One job never ended. It fails on a4579d1 too. |
+| 300970901 | `--cells 3` | One job never ended. |
+| 301206277 | `--scheme powers` | 193 s late |
+| 301088203 | `--stacked` | 53 s late |
+| 1000301070934 | `--cells 3` | 61 s late |
+| 185090609, 301173872, 301173845 | `--stacked --cells 3` | 59, 58 and 495 s late |
+| 1000300953904, 1000301073876 | `--stacked --cells 3` | 199 and 162 s late |
+
+The late ones kept every other promise. We did not trace them; [earlier ones](bugs/late-seeds.md) had two causes.
+
+In the first two, the logs end with a damaged key that nobody mends, and a doubt that waits for it. The service pauses such a circuit on purpose. We have not established whether the job or the simulated tenant is at fault, and their records were not checked.
