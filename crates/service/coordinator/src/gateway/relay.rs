@@ -49,9 +49,12 @@ impl Relay {
         let (relay, (out, pieces)) = (self.clone(), mpsc::channel(1));
         tokio::spawn(async move {
             let transfer = tokio::select! {
-                transfer = relay.transfer(&grant, &out) => transfer,
-                () = grant.ended.cancelled() => return,
+                transfer = grant.ended.run_until_cancelled(relay.transfer(&grant, &out)) => transfer,
                 () = out.closed() => return,
+            };
+            let Some(transfer) = transfer else {
+                // A stream that merely ends tells the worker that it has the whole blob.
+                return drop(out.send(Err(Status::aborted("the session ended"))).await);
             };
             if let Err(error) = transfer {
                 tracing::warn!("cannot read a worker's input: {error:#}");
@@ -162,24 +165,28 @@ mod tests {
 
     use super::*;
 
-    #[tokio::test]
-    async fn workers_that_stop_reading_hold_none_of_the_budget_and_share_one_file() {
+    /// With a maker of grants for its one blob, each for a session of its own.
+    async fn relay_of_eight_pieces() -> (Relay, impl Fn(&CancellationToken) -> Grant) {
         let (blobs, blob) = (Blobs::in_memory(), vec![0; 8 * PIECE_BYTES as usize]);
         let source =
             Source { digest: Digest::of(&blob), key: "blob".into(), bytes: blob.len() as u64 };
         blobs.put("blob", blob.into()).await.unwrap();
-        let (relay, ended) = (Relay::new(blobs.clone(), blobs), CancellationToken::new());
-        let mut stalled = Vec::new();
+        let grant = move |ended: &CancellationToken| Grant {
+            source: source.clone(),
+            is_slice: true,
+            is_last_resort: true,
+            transfers: Arc::new(Semaphore::new(1)),
+            ended: ended.clone(),
+        };
+        (Relay::new(blobs.clone(), blobs), grant)
+    }
+
+    #[tokio::test]
+    async fn workers_that_stop_reading_hold_none_of_the_budget_and_share_one_file() {
+        let ((relay, grant), ended) = (relay_of_eight_pieces().await, CancellationToken::new());
+        let (source, mut stalled) = (grant(&ended).source, Vec::new());
         for _ in 0..12 {
-            let (source, transfers) = (source.clone(), Arc::new(Semaphore::new(1)));
-            let grant = Grant {
-                source,
-                is_slice: true,
-                is_last_resort: true,
-                transfers,
-                ended: ended.clone(),
-            };
-            let mut pieces = relay.start(grant);
+            let mut pieces = relay.start(grant(&ended));
             pieces.recv().await.unwrap().unwrap();
             stalled.push(pieces);
         }
@@ -193,5 +200,24 @@ mod tests {
         ended.cancel();
         tokio::task::yield_now().await;
         assert!(pieces(&mut stalled[1]).await < 8, "a transfer ends with its session");
+    }
+
+    #[tokio::test]
+    async fn a_transfer_that_its_sessions_end_cuts_short_ends_with_an_error() {
+        let (relay, grant) = relay_of_eight_pieces().await;
+        for taken in [0, 3] {
+            let ended = CancellationToken::new();
+            let mut pieces = relay.start(grant(&ended));
+            for _ in 0..taken {
+                pieces.recv().await.unwrap().unwrap();
+            }
+            ended.cancel();
+            let error = loop {
+                if let Err(error) = pieces.recv().await.expect("a part passed for the whole") {
+                    break error;
+                }
+            };
+            assert_eq!(error.code(), tonic::Code::Aborted);
+        }
     }
 }
