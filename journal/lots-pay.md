@@ -33,8 +33,29 @@ The draw comes from the upload's id, which is made after the inputs have come. N
 
 The drawn time is capped at the time that a lot is given. Our first thought was to cap the lot's price there. Then one slow witness in each lot of 32 would be drawn once in 32 times, and paid as one.
 
+## Lots whose leader dies
+
+True lots stayed in memory until the acknowledgement, which can be half a minute away. A false one stayed there until its bundle was filed, with up to 128 MiB of shards, and any failure of the bucket freed its worker.
+Answers that came after the caller had left were not examined at all.
+
+| for true lots | why not, or why |
+|---|---|
+| Add them to the upload's record. | That changes a stored shape. The record is dropped when the store is rebuilt, and otherwise the pay waits 15 minutes for its expiry. |
+| Let workers show their answers to the next leader. | Lots would need signatures, and a record against showing one twice. It pays for work that nobody can use. |
+| **Record the tab after each examination, as the ended run that it would become.** | A new leader pays it with the code that is there. The acknowledgement deletes it, in the commit that gives the lots to the job's run. It costs one commit for eight witnesses, and nothing waits for that. |
+
+| for a false lot | why not, or why |
+|---|---|
+| Record only its signature. | A lot has no one true answer, so the judge needs the bytes. |
+| Put the answer in the record. | It can have 512 KiB, and a commit holds 496. |
+| **Record a doubt whose one slice is the bundle without its shards.** | Retries, the wait for a damaged key, the collector and backups all treat it like any doubt. |
+
+The batch now waits only for that blob, and no longer for the verdict. So the accused gets no work meanwhile, and the batch's receipts wait for the trial, unless that lacks a shard.
+Examinations have one thread of their own, since the tenant's next batch could hold all the others.
+
 ## What is left
 
-A lot is unpaid if its leader dies before the batch is settled, or if its caller has left before the answer comes. It has no note then, like an answer at an open barrier.
+An answer is forgotten if its leader dies before it is on record. That is the 100 ms of gathering, the examination and one commit, and for a false lot one PUT besides.
+No acknowledged batch has its slices, and no note or verdict names it. No order of writes can close that window, since a leader can die as the answer arrives. An answer at an open barrier has the same one.
 
-**Tests.** The coordinator's `tests/core/lots.rs`, and `lots_are_paid_by_the_time_of_their_own_batch_…`.
+**Tests.** The coordinator's `tests/core/lots.rs` and `leader/lots/tests.rs`, and `lots_are_paid_by_the_time_of_their_own_batch_…`.

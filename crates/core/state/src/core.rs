@@ -239,7 +239,10 @@ impl Core {
 
     fn review_lots(&mut self) {
         if !self.lots.is_idle() {
-            self.lots.review(self.fleet.candidates());
+            let (mut all, suspects) = (self.fleet.candidates(), self.proving.suspects());
+            let suspects = BTreeSet::from_iter(suspects);
+            all.iter_mut().for_each(|it| it.is_ready &= !suspects.contains(&it.session.worker));
+            self.lots.review(all);
             self.route();
         }
     }

@@ -16,7 +16,8 @@ impl Ledger {
         let job = self.tenants.get(&tenant).and_then(|it| it.jobs.get(&batch));
         let may_repeat = job.is_some_and(|job| job.states(statement) && job.has_witness());
         let runs = !may_repeat && self.runs_at_once(&tenant, batch, statement);
-        self.spec(JobName { tenant, batch, run: upload }, statement, upload).ok().filter(|_| runs)
+        let name = JobName { tenant, batch, run: self.fresh_id() };
+        self.spec(name, statement, upload).ok().filter(|_| runs)
     }
 
     /// The upload has all its slices, so the first run of its job will pay for the `tab`'s lots.
@@ -28,10 +29,7 @@ impl Ledger {
     }
 
     /// For lots whose batch gets no run.
-    pub fn pay_lots_apart(&mut self, mut tab: RunSpec) {
-        tab.job.run = self.fresh_id();
-        // It names no folder, so it keeps none from the collector.
-        tab.upload = tab.job.run;
+    pub fn pay_lots_apart(&mut self, tab: RunSpec) {
         self.events.push_back(Event::LotsSettled(tab.job.tenant.clone(), None));
         self.events.push_back(Event::LotsApart(tab));
     }

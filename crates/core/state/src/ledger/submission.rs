@@ -244,7 +244,7 @@ impl Ledger {
         // An earlier version may have opened it.
         self.check_price(tenant, statement)?;
 
-        let writes = vec![Write::Delete(key::upload(id))];
+        let mut writes = vec![Write::Delete(key::upload(id))];
         let mut job = JobRecord::blank(Some(statement), self.now, allowance);
         (job.runs, job.inputs) = (failed.map_or(0, |job| job.runs), inputs);
         let manifest = witness.as_ref().ok().map(|(_, manifest)| manifest.clone());
@@ -256,6 +256,7 @@ impl Ledger {
         let lots = tab.as_ref().filter(|_| runs).and_then(|tab| tab.calculated.clone());
         if let Some(paid) = lots.as_ref().map(|it| it.each().count()) {
             self.events.push_back(Event::LotsSettled(tenant.into(), Some(paid)));
+            writes.extend(tab.map(|tab| Write::Delete(key::run(tab.job.run))));
         } else if let Some(tab) = tab {
             self.pay_lots_apart(tab);
         }

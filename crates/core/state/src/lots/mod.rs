@@ -1,8 +1,8 @@
 //! Which worker calculates which lot. `journal/calculators-on-the-fleet.md` has the reasons.
 //!
 //! A lot goes to one worker at most, and only to one that has compiled its calculator. If no answer
-//! comes in time, it goes back to its caller. Nothing here is durable, since a batch whose lots are
-//! out is not acknowledged.
+//! comes in time, it goes back to its caller. Nothing here is durable: a lot is put on record once
+//! its answer has been examined.
 
 mod record;
 #[cfg(test)]
@@ -34,7 +34,7 @@ pub struct Candidate {
     pub threads: u32,
     /// Whether a verified proof has had answers of it.
     pub is_proven: bool,
-    /// False if it is silent, or leaving.
+    /// False if it is silent, leaving, or awaits its trial.
     pub is_ready: bool,
 }
 

@@ -90,6 +90,7 @@ impl Proving {
     pub(super) fn awaits_tasks(&self, run: Id) -> bool {
         let is_excused = |task| self.overdue.contains(&run) && self.key_waits.contains_key(task);
         self.tasks.iter().any(|(task, (of, _))| *of == run && !is_excused(task))
+            || self.has_false_lot(run)
     }
 
     fn key_waits_of(&self, run: Id) -> impl Iterator<Item = &KeyWait> {

@@ -8,6 +8,7 @@ mod audits;
 mod damaged_keys;
 mod doubts;
 mod lost_slices;
+mod lots;
 mod places;
 mod receipts;
 mod runs;
@@ -387,7 +388,11 @@ impl Proving {
     }
 
     fn task(&mut self, run: Id, work: Work) -> Task {
-        let suspect = if let Work::Compute(it) = &work { it.computation.suspect() } else { None };
+        let suspect = match &work {
+            Work::Compute(it) => it.computation.suspect(),
+            Work::Judge(doubt) => doubt.false_lots_signer(),
+            _ => None,
+        };
         self.tasks_so_far += 1;
         self.tasks.insert(self.tasks_so_far, (run, suspect));
         Task { number: self.tasks_so_far, run, work }

@@ -102,16 +102,6 @@ impl Proving {
         write
     }
 
-    /// Records a run that gets its receipt at once, for its lots alone.
-    pub fn pay_lots(&mut self, spec: RunSpec) {
-        let plan = Plan::new(&spec.key, spec.witnesses.into(), self.rules.grouping);
-        let record = RunRecord::of_lots(&spec, &plan, self.feed_head().count);
-        self.emit(Event::Commit(vec![put(key::run(spec.job.run), &record)]));
-        self.journals.insert(spec.job.run, Journal { record, entries: Vec::new() });
-        self.accept_lots(&spec.job);
-        self.once_durable(spec.job.run, Move::Account);
-    }
-
     /// Carries on with a run that is, or is about to be, on record.
     pub fn take_over(&mut self, spec: RunSpec, manifest: Stored) {
         let (id, _handling) = (spec.job.run, Handling(spec.job.run));

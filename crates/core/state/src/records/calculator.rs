@@ -49,6 +49,11 @@ pub struct Calculated {
 }
 
 impl Calculated {
+    /// This worker has truly answered the lot that begins with the witness `first`.
+    pub fn add(&mut self, (worker, first): (Address, u16)) {
+        self.lots.entry(worker).or_default().push(first);
+    }
+
     /// The worker and the first witness of each lot.
     pub fn each(&self) -> impl Iterator<Item = (Address, u16)> {
         self.lots.iter().flat_map(|(&worker, own)| own.iter().map(move |&first| (worker, first)))

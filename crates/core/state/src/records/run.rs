@@ -85,7 +85,8 @@ impl RunRecord {
         let empty = Manifest { public: vec![], log_chunk: spec.key.log_chunk, slices: vec![] };
         let record = Self::new(spec, Stored::Inline(encode(&empty).into()), plan, first_receipt);
         // It reads no key, and with no cut it is never taken for another run of its statement.
-        let inputs = RunInputs { cut: Digest::default(), ..record.inputs };
+        // It names no folder, so it keeps none from the collector.
+        let inputs = RunInputs { cut: Digest::default(), upload: spec.job.run, ..record.inputs };
         Self { inputs, proved: Some(false), ..record }
     }
 
@@ -173,7 +174,7 @@ pub struct DoubtRecord {
     pub cut: Digest,
     /// Whose folder holds the slices.
     pub upload: Id,
-    /// Encoded.
+    /// Encoded. It is empty for a false lot, whose one slice is its bundle without the shards.
     pub request: Bytes,
     /// With only the digests of their answers.
     pub replies: Vec<Testimony>,
@@ -183,6 +184,13 @@ pub struct DoubtRecord {
     pub slices: Vec<SliceRef>,
     /// What the replay takes.
     pub memory_bytes: u64,
+}
+
+impl DoubtRecord {
+    /// Who signed it, if it is a false lot.
+    pub fn false_lots_signer(&self) -> Option<Address> {
+        self.replies.first().filter(|_| self.request.is_empty()).map(|reply| reply.worker)
+    }
 }
 
 /// It is made only from the judge's verdict, or read back, and a worker is banned only by one.

@@ -44,6 +44,8 @@ pub struct Calculators {
 
 struct Share {
     threads: Semaphore,
+    /// For brief work, so that no long calculation keeps a worker's answer off the record.
+    spare_thread: Semaphore,
     memory: Arc<Semaphore>,
     reserved: Arc<Semaphore>,
     compiling: Arc<tokio::sync::Mutex<()>>,
@@ -158,14 +160,20 @@ impl Calculators {
     }
 
     /// Does work of the leader's own, which takes little memory, on one of the tenant's threads.
-    pub async fn briefly<T: Send + 'static>(
+    pub fn briefly<T: Send + 'static, W: FnOnce() -> T + Send + 'static>(
         &self,
         tenant: &str,
-        work: impl FnOnce() -> T + Send + 'static,
-    ) -> Result<T, ApiError> {
+        work: W,
+    ) -> impl Future<Output = Result<T, ApiError>> + use<T, W> {
         let share = self.share(tenant);
-        let _thread = share.threads.acquire().await;
-        humbly(work).await.map_err(refusal)
+        async move {
+            let _thread = tokio::select! {
+                biased;
+                thread = share.threads.acquire() => thread,
+                spare = share.spare_thread.acquire() => spare,
+            };
+            humbly(work).await.map_err(refusal)
+        }
     }
 
     /// Does `work` in a [`Self::room`]. It is stopped if the caller leaves, and begun again if it is evicted.
@@ -226,8 +234,8 @@ impl Calculators {
         let new = || {
             let [memory, reserved] =
                 [self.share_mib as usize, 1].map(|it| Semaphore::new(it).into());
-            let threads = Semaphore::new(self.threads);
-            Arc::new(Share { threads, memory, reserved, compiling: Arc::default() })
+            let [threads, spare_thread] = [self.threads, 1].map(Semaphore::new);
+            Arc::new(Share { threads, spare_thread, memory, reserved, compiling: Arc::default() })
         };
         self.shares
             .lock()

@@ -4,17 +4,16 @@
 //! like any other. What no worker has answered is calculated here, and only that can fail the job.
 
 use std::collections::BTreeSet;
-use std::{future::ready, ops::Range, sync::Arc, time::Duration};
+use std::{ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use futures::stream::{self, FuturesUnordered};
-use futures::{StreamExt, TryFutureExt, TryStreamExt};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use shardproof_calculator::{Error, Input};
 use shardproof_circuit::Digest;
 use shardproof_coordinator::records::CalculatorRecord;
 use shardproof_coordinator::{Tab, keys};
 use shardproof_protocol::api::{ApiError, Flaw, SliceName, SlicedWitness};
-use shardproof_protocol::{Commission, JobName, Lot, Reply, Source};
+use shardproof_protocol::{Commission, JobName, Lot, Source};
 use shardproof_prover::Examiner;
 use shardproof_slicing::{Slice, Stop, blocking};
 use shardproof_verifier::Fr;
@@ -25,10 +24,6 @@ use super::pilots::{Name, Pilot, may_fit};
 use super::upload::Upload;
 use super::{bad_request, discard, store_error};
 
-/// A reply waits so long for others to be examined with.
-const GATHERING: Duration = Duration::from_millis(100);
-
-type Answered = (Arc<Commission>, Reply);
 /// The time that each of some witnesses took, or what is wrong with one.
 type Outcome = Result<Duration, SlicedWitness>;
 
@@ -102,25 +97,24 @@ impl Stated<'_> {
         // The upload's id was drawn after the inputs had come.
         let at = (u128::from_be_bytes(self.upload.id.0) % left.len() as u128) as usize;
         let parts = left[..at].chunks(size.into()).chain(left[at + 1..].chunks(size.into()));
-        let lots = Vec::from_iter(parts.map(|part| Arc::new(self.commission(part))));
+        let lots = Vec::from_iter(parts.map(|part| self.commission(part)));
         // Up to two lots are short, and all have one price.
         let fullness = (left.len() - 1) as f64 / (lots.len() * usize::from(size)) as f64;
-        tab.price(pilot.cost(size).mul_f64(fullness));
-        let ends = self.upload.leader.offer_lots(lots.clone(), pilot.patience(size)).await?;
-        if ends.is_empty() {
-            return self.calculate_here(&left).await;
-        }
+        tab.price(pilot.cost(size).mul_f64(fullness)).await;
+        let (calculators, tenant) = (self.calculators.clone(), self.upload.tenant.clone());
+        let run = move |examination| calculators.briefly(&tenant, examination).boxed();
+        let offer = tab.offer(lots, pilot.patience(size), pilot.examiner.clone(), run);
+        let Some(sound) = offer.await? else { return self.calculate_here(&left).await };
         let drawn = [left.remove(at)];
-        let sample = self.calculate_here(&drawn).inspect_ok(|outcome| {
-            outcome.iter().for_each(|&time| tab.price(pilot.pay(size, time).mul_f64(fullness)))
-        });
-        let replies =
-            lots.into_iter().zip(ends).map(|(lot, end)| end.map_ok(|it| Some((lot, it?))));
-        let replies = FuturesUnordered::from_iter(replies).filter_map(|it| ready(it.transpose()));
-        let together = Examiner::TOGETHER.div_ceil(size.into());
-        let groups = tokio_stream::StreamExt::chunks_timeout(replies.boxed(), together, GATHERING);
-        let taken = groups.map(|group| self.take(tab.clone(), pilot.examiner.clone(), group));
-        let taken = taken.buffer_unordered(usize::MAX).boxed().try_concat();
+        let sample = async {
+            let outcome = self.calculate_here(&drawn).await?;
+            if let Ok(time) = outcome {
+                tab.price(pilot.pay(size, time).mul_f64(fullness)).await;
+            }
+            Ok::<_, ApiError>(outcome)
+        };
+        let taken = sound.map_ok(|group| self.take(group));
+        let taken = taken.try_buffer_unordered(usize::MAX).boxed().try_concat();
         let rest = async {
             let done = BTreeSet::from_iter(taken.await?.into_iter().flatten());
             left.retain(|witness| !done.contains(witness));
@@ -156,19 +150,11 @@ impl Stated<'_> {
         Commission { lot, inputs, sources }
     }
 
-    /// Stores the slices of the true replies, and returns their witnesses.
-    async fn take(
-        &self,
-        tab: Arc<Tab>,
-        examiner: Arc<Examiner>,
-        group: Vec<Result<Answered, ApiError>>,
-    ) -> Result<Vec<Range<u16>>, ApiError> {
-        let (group, chunks) = (group.into_iter().collect::<Result<_, _>>()?, examiner.chunks());
-        // In a task of its own, so that the caller's leaving frees no liar and loses no pay.
-        let sifting = sift(self.upload.clone(), self.calculators.clone(), tab, examiner, group);
-        let (mut taken, mut slices) = (Vec::new(), Vec::new());
-        for (commission, own) in tokio::spawn(sifting).await.map_err(store_error)?? {
-            let Lot { first, witnesses, .. } = commission.lot;
+    /// Stores the slices of these true lots, and returns their witnesses.
+    async fn take(&self, sound: Vec<(Lot, Vec<Bytes>)>) -> Result<Vec<Range<u16>>, ApiError> {
+        let (mut taken, mut slices, chunks) =
+            (Vec::new(), Vec::new(), self.upload.key.chunks.len());
+        for (Lot { first, witnesses, .. }, own) in sound {
             taken.push(first..first + u16::from(witnesses));
             slices.extend(own.into_iter().enumerate().map(|(at, bytes)| {
                 let (witness, chunk) = (first + (at / chunks) as u16, (at % chunks) as u32);
@@ -237,33 +223,4 @@ impl Stated<'_> {
             .for_each(|it| pilots.keep(self.name(), Pilot::new(it, key, time, bytes)));
         Ok(())
     }
-}
-
-/// Convicts for each false reply. The others go on the `tab`, and are returned with their slices.
-async fn sift(
-    upload: Upload,
-    calculators: Arc<Calculators>,
-    tab: Arc<Tab>,
-    examiner: Arc<Examiner>,
-    group: Vec<Answered>,
-) -> Result<Vec<(Arc<Commission>, Vec<Bytes>)>, ApiError> {
-    let examine = move || {
-        let all = Vec::from_iter(group.iter().map(|(it, reply)| (&it.lot, reply.answer())));
-        let slices: Vec<_> = match Lot::examine_all(&examiner, &all) {
-            Some(slices) => slices.into_iter().map(Some).collect(),
-            None => all.iter().map(|(lot, answer)| lot.examine(&examiner, answer)).collect(),
-        };
-        group.into_iter().zip(slices)
-    };
-    let mut sound = Vec::new();
-    for ((commission, reply), slices) in calculators.briefly(&upload.tenant, examine).await? {
-        match slices {
-            Some(slices) => {
-                tab.add(reply.worker(), commission.lot.first);
-                sound.push((commission, slices));
-            }
-            None => upload.leader.convict(commission.lot.clone(), reply).await?,
-        }
-    }
-    Ok(sound)
 }

@@ -1,91 +1,208 @@
 //! Having workers calculate a batch's witnesses, before the batch is acknowledged.
+//!
+//! Each answer is examined, and put on record as true or false, before its batch hears of it.
 
-use std::sync::{Arc, Mutex, MutexGuard};
+#[cfg(test)]
+mod tests;
+
+use std::future::ready;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use futures::future::try_join_all;
+use bytes::Bytes;
+use futures::future::{BoxFuture, try_join_all};
+use futures::stream::{BoxStream, FuturesUnordered};
+use futures::{StreamExt, TryFutureExt, channel::mpsc};
+use shardproof_accountable::Testimony;
 use shardproof_circuit::Digest;
-use shardproof_protocol::{Address, Commission, FalseLot, Id, Lot, Reply};
+use shardproof_protocol::{Commission, FalseLot, Id, Lot, Reply};
+use shardproof_prover::Examiner;
 use tokio::sync::oneshot;
 
 use super::{Leader, Result, term_over, unavailable};
-use crate::{
-    driver::Driver, evidence, proving::Conviction, records::Calculated, spec::RunSpec, time::Time,
-};
+use crate::keys::{self, SliceRef};
+use crate::records::{Calculated, DoubtRecord};
+use crate::{core::Core, spec::RunSpec, time::Time};
+
+/// A reply waits so long for others to be examined with.
+const GATHERING: Duration = Duration::from_millis(100);
+const AFTER_A_FAILED_WRITE: Duration = Duration::from_millis(250);
+/// A trial holds a shard's bytes, its decoded form, a witness's values in it, and the bundle.
+const MEMORY_A_SHARD_BYTE: u64 = 8;
+
+type Answered = (Lot, Reply);
+/// Each reply, with its slices if it is true.
+type Examined = Vec<(Answered, Option<Vec<Bytes>>)>;
+type Examination = Box<dyn FnOnce() -> Examined + Send>;
+/// Some true lots, each with its slices.
+type Sound = Result<Vec<(Lot, Vec<Bytes>)>>;
 
 /// What a batch owes for its lots. If it is dropped, they get a receipt of their own, and its
 /// tenant's next lots go to no worker for a while.
 pub struct Tab {
     leader: Leader,
+    account: Arc<Account>,
+}
+
+/// It changes only on the core's thread, so its records are in order.
+struct Account {
     /// From when lots are offered until they are settled.
     owed: Mutex<Option<Calculated>>,
     spec: RunSpec,
 }
 
 impl Leader {
-    /// Gives each lot to a worker, for as long as the caller holds it. Each future ends in that
-    /// worker's reply, which may be false, or in `None` if it has not answered within `patience`.
-    /// There are none if no worker takes these lots now.
-    pub async fn offer_lots(
+    /// For an upload that will be calculated from these `inputs`. `None` if it would get no run.
+    pub async fn open_tab(&self, upload: Id, inputs: Digest) -> Result<Option<Arc<Tab>>> {
+        let spec = self.peek(move |driver| driver.core.ledger(|it| it.open_tab(upload, inputs)));
+        let account = spec.await?.map(|spec| Arc::new(Account { owed: Mutex::default(), spec }));
+        Ok(account.map(|account| Arc::new(Tab { leader: self.clone(), account })))
+    }
+
+    /// The replies that come in time, which may be false. `None` if no worker takes these lots now.
+    async fn offer_lots(
         &self,
         lots: Vec<Arc<Commission>>,
         patience: Duration,
-    ) -> Result<Vec<impl Future<Output = Result<Option<Reply>>> + use<>>> {
-        let (senders, ends): (Vec<_>, Vec<_>) = lots.iter().map(|_| oneshot::channel()).unzip();
-        let callers = Vec::from_iter(lots.iter().map(|it| it.lot.digest()).zip(senders));
+    ) -> Result<Option<BoxStream<'static, Result<Answered>>>> {
+        let expect = |Commission { lot, .. }: &Commission| {
+            let ((sender, end), lot) = (oneshot::channel::<Option<Reply>>(), lot.clone());
+            ((lot.digest(), sender), end.map_ok(|it| Some((lot, it?))).map_err(|_| term_over()))
+        };
+        let (callers, ends): (Vec<_>, FuturesUnordered<_>) =
+            lots.iter().map(|it| expect(it)).unzip();
         let are_taken = self.peek(move |driver| {
             driver.lots.extend(callers);
             driver.core.offer_lots(&lots, patience.as_micros() as Time)
         });
-        let ends = if are_taken.await? { ends } else { Vec::new() };
-        Ok(ends.into_iter().map(|end| async { end.await.map_err(|_| term_over()) }).collect())
-    }
-
-    /// Files the evidence of a false reply, and bans its worker.
-    pub async fn convict(&self, lot: Lot, reply: Reply) -> Result<()> {
-        // One liar may have answered many lots. All but the first find it convicted.
-        let (worker, _turn) = (reply.worker(), self.convicting.lock().await);
-        if self.peek(move |driver| driver.core.proving(|it| it.is_convict(worker))).await? {
-            return Ok(());
-        }
-        let shards = try_join_all(lot.shards.iter().map(|&shard| self.shop.key(shard))).await;
-        let accusation = FalseLot::new(lot, &reply, shards.map_err(unavailable)?);
-        let judged = self.shop.compute(move || accusation.verify().map(|it| (it, accusation)));
-        let (verdict, accusation) = judged.await.map_err(unavailable)?.map_err(unavailable)?;
-        let filed = evidence::file_bundle(&self.shop, accusation.to_bytes().into()).await;
-        let conviction = Conviction { verdict, evidence: filed.map_err(unavailable)? };
-        self.call(|core| core.proving(|proving| proving.convict(vec![conviction]))).await
-    }
-
-    /// For an upload that will be calculated from these `inputs`. `None` if it would get no run.
-    pub async fn open_tab(&self, upload: Id, inputs: Digest) -> Result<Option<Arc<Tab>>> {
-        let spec = self.peek(move |driver| driver.core.ledger(|it| it.open_tab(upload, inputs)));
-        let open = |spec| Arc::new(Tab { leader: self.clone(), owed: Mutex::default(), spec });
-        Ok(spec.await?.map(open))
+        Ok(are_taken.await?.then(|| ends.filter_map(|it| ready(it.transpose())).boxed()))
     }
 }
 
 impl Tab {
     /// Sets what each lot earns.
-    pub fn price(&self, cost: Duration) {
-        self.owed().get_or_insert_default().cost = cost.as_micros() as u64;
+    pub async fn price(&self, cost: Duration) {
+        self.amend(move |owed| owed.cost = cost.as_micros() as u64).await;
     }
 
-    /// This worker has truly answered the lot that begins with the witness `first`.
-    pub fn add(&self, worker: Address, first: u16) {
-        self.owed().get_or_insert_default().lots.entry(worker).or_default().push(first);
+    /// Gives each lot to a worker, for at most `patience`, and yields the true ones. `run` gives an
+    /// examination its thread. `None` if no worker takes these lots now.
+    ///
+    /// Dropping the stream withdraws the lots that no worker has. The others are still paid or judged.
+    pub async fn offer(
+        self: &Arc<Self>,
+        lots: Vec<Commission>,
+        patience: Duration,
+        examiner: Arc<Examiner>,
+        run: impl Fn(Examination) -> BoxFuture<'static, Result<Examined>> + Send + 'static,
+    ) -> Result<Option<BoxStream<'static, Sound>>> {
+        let size = lots.iter().map(|it| it.lot.witnesses).fold(1, u8::max);
+        let together = Examiner::TOGETHER.div_ceil(size.into());
+        let lots = Vec::from_iter(lots.into_iter().map(Arc::new));
+        let (tab, leader, wanted) = (self.clone(), self.leader.clone(), lots.clone());
+        let sift = move |group: Vec<Result<Answered>>| {
+            let (tab, examiner) = (tab.clone(), examiner.clone());
+            let group = Result::from_iter(group);
+            let examined = group.map(|group| run(Box::new(move || examine(&examiner, group))));
+            async move { tab.record(examined?.await?).await }
+        };
+        // In tasks of their own, so that the caller's leaving frees no liar and loses no pay.
+        let offering = tokio::spawn(async move {
+            let replies = leader.offer_lots(lots, patience).await?;
+            Ok(replies.map(|replies| {
+                let groups = tokio_stream::StreamExt::chunks_timeout(replies, together, GATHERING);
+                let (sound, sifted) = mpsc::unbounded();
+                let groups = groups.map(sift).buffer_unordered(usize::MAX);
+                tokio::spawn(groups.for_each(move |group| {
+                    let _ = sound.unbounded_send(group);
+                    ready(())
+                }));
+                sifted
+            }))
+        });
+        let sifted = offering.await.map_err(unavailable).flatten()?;
+        Ok(sifted.map(|sifted| sifted.inspect(move |_| _ = &wanted).boxed()))
     }
 
     /// The upload has all its slices. Its first run will pay for the lots.
     pub async fn close(&self) {
-        let owed = self.owed().take();
-        if let Some(tab) = owed.and_then(|it| self.bill(it)) {
-            self.leader.tell(move |driver| driver.core.ledger(|it| it.credit_lots(tab))).await;
-        }
+        self.in_core(|account, core| {
+            let tab = account.take().and_then(|owed| account.bill(owed));
+            tab.into_iter().for_each(|tab| core.ledger(|it| it.credit_lots(tab)));
+        })
+        .await;
     }
 
-    fn owed(&self) -> MutexGuard<'_, Option<Calculated>> {
-        self.owed.lock().expect("no holder panics")
+    /// Commits are in order, so nothing that follows from the true lots can outlast their record.
+    async fn record(&self, examined: Examined) -> Sound {
+        let (mut sound, mut earned, mut lies) = (Vec::new(), Vec::new(), Vec::new());
+        for ((lot, reply), slices) in examined {
+            match slices {
+                Some(slices) => {
+                    earned.push((reply.worker(), lot.first));
+                    sound.push((lot, slices));
+                }
+                None => lies.push(self.accuse(lot, reply)),
+            }
+        }
+        if !earned.is_empty() {
+            self.amend(|owed| earned.into_iter().for_each(|lot| owed.add(lot))).await;
+        }
+        try_join_all(lies).await.and(Ok(sound))
+    }
+
+    /// Returns once any leader would convict this worker.
+    async fn accuse(&self, lot: Lot, reply: Reply) -> Result<()> {
+        let (leader, RunSpec { cut, key, upload, .. }) = (&self.leader, &self.account.spec);
+        let job = lot.job.clone();
+        let unread = vec![Bytes::new(); lot.shards.len()];
+        let bundle = Bytes::from(FalseLot::new(lot, &reply, unread).to_bytes());
+        let (digest, bytes) = (Digest::of(&bundle), bundle.len() as u64);
+        let key_bytes = Vec::from_iter(key.chunks.iter().map(|it| it.shard_bytes));
+        let record = DoubtRecord {
+            job,
+            cut: *cut,
+            upload: *upload,
+            request: Bytes::new(),
+            replies: vec![Testimony::from(&reply).brief()],
+            memory_bytes: MEMORY_A_SHARD_BYTE * key_bytes.iter().sum::<u64>(),
+            key_bytes,
+            slices: vec![SliceRef { digest, bytes, pack: digest, offset: 0 }],
+        };
+        let accused = leader.call(|core| core.proving(|it| it.accuse(record)));
+        let Some((folder, trial)) = accused.await? else { return Ok(()) };
+        let blob = keys::pack(folder, digest);
+        while let Err(error) = leader.shop.blobs.put(&blob, bundle.clone()).await {
+            tracing::warn!("a false lot will be stored later: {error}");
+            if tokio::time::timeout(AFTER_A_FAILED_WRITE, leader.ended()).await.is_ok() {
+                return Err(term_over());
+            }
+        }
+        leader.peek(|driver| driver.core.proving(|it| it.open_trial(trial))).await
+    }
+
+    async fn amend(&self, change: impl FnOnce(&mut Calculated) + Send + 'static) {
+        self.in_core(|account, core| {
+            let mut owed = account.owed.lock().expect("no holder panics");
+            change(owed.get_or_insert_default());
+            let tab = owed.clone().and_then(|owed| account.bill(owed));
+            tab.iter().for_each(|tab| drop(core.proving(|it| it.record_lots(tab))));
+        })
+        .await;
+    }
+
+    fn in_core<F: FnOnce(&Account, &mut Core) + Send + 'static>(
+        &self,
+        call: F,
+    ) -> impl Future<Output = ()> + use<F> {
+        let (leader, account) = (self.leader.clone(), self.account.clone());
+        async move { leader.tell(move |driver| call(&account, &mut driver.core)).await }
+    }
+}
+
+impl Account {
+    fn take(&self) -> Option<Calculated> {
+        self.owed.lock().expect("no holder panics").take()
     }
 
     fn bill(&self, owed: Calculated) -> Option<RunSpec> {
@@ -96,13 +213,21 @@ impl Tab {
 
 impl Drop for Tab {
     fn drop(&mut self) {
-        let Some(owed) = self.owed().take() else { return };
-        let (leader, tenant, tab) =
-            (self.leader.clone(), self.spec.job.tenant.clone(), self.bill(owed));
-        let settle = move |driver: &mut Driver| match tab {
-            Some(tab) => driver.core.ledger(|it| it.pay_lots_apart(tab)),
-            None => driver.core.lots_were_in_vain(tenant),
-        };
-        tokio::spawn(async move { leader.tell(settle).await });
+        let settle =
+            self.in_core(|account, core| match account.take().map(|it| account.bill(it)) {
+                Some(Some(tab)) => core.ledger(|it| it.pay_lots_apart(tab)),
+                Some(None) => core.lots_were_in_vain(account.spec.job.tenant.clone()),
+                None => {}
+            });
+        tokio::spawn(settle);
     }
+}
+
+fn examine(examiner: &Examiner, group: Vec<Answered>) -> Examined {
+    let all = Vec::from_iter(group.iter().map(|(lot, reply)| (lot, reply.answer())));
+    let slices: Vec<_> = match Lot::examine_all(examiner, &all) {
+        Some(slices) => slices.into_iter().map(Some).collect(),
+        None => all.iter().map(|(lot, answer)| lot.examine(examiner, answer)).collect(),
+    };
+    group.into_iter().zip(slices).collect()
 }

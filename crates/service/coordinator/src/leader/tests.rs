@@ -4,13 +4,11 @@ use std::future::pending;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use shardproof_circuit::generate::Kind;
-use shardproof_protocol::{Id, Identity, JobName, KeyFile, Lot, Reply};
-use shardproof_prover::fixture::Fixture;
+use shardproof_protocol::{Identity, KeyFile};
 use shardproof_store::{Blobs, Error, Term, Write};
 
 use super::*;
-use crate::{Policy, keys};
+use crate::Policy;
 
 enum Store {
     Stalled,
@@ -72,27 +70,4 @@ async fn a_core_that_takes_no_calls_has_no_pulse() {
     let leader = Leader::new(inbox, shop, 1);
     tokio::time::sleep(STALL).await;
     assert!(leader.check_pulse().await.unwrap_err().message.contains("stalled"));
-}
-
-#[tokio::test]
-async fn one_bundle_is_filed_however_many_false_lots_a_worker_has_answered() {
-    let (leader, cut) = (leader().await, Fixture::generated(Kind::Random, 64, 0, 6));
-    let (blobs, shard) = (&leader.shop.blobs, Digest::of(&cut.shards[0]));
-    leader.shop.key_blobs.put(&keys::key(shard), cut.shards[0].clone().into()).await.unwrap();
-    let convictions = (0..8).map(|first| {
-        let lot = Lot {
-            job: JobName { tenant: "north".into(), batch: 0, run: Id::default() },
-            first,
-            witnesses: 1,
-            calculator: Digest::default(),
-            inputs: Digest::default(),
-            shards: [shard].into_iter().collect(),
-            public: cut.public.clone(),
-        };
-        let junk = Lot::answer(&[vec![0]]);
-        let claim = Lot::claim(lot.digest(), Digest::of(&junk));
-        leader.convict(lot, Reply::sign(&Identity::from_seed([1; 32]), claim, junk))
-    });
-    futures::future::try_join_all(convictions).await.unwrap();
-    assert_eq!(blobs.list(keys::EVIDENCE).await.unwrap().len(), 2, "a bundle has two copies");
 }

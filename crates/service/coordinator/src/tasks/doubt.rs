@@ -1,10 +1,11 @@
 //! Replaying a doubted reply from its record alone.
 
-use shardproof_accountable::{Judge, Mistrial, Request};
+use shardproof_accountable::{FalseLot, Judge, Mistrial, Request};
+use shardproof_prover::{Input, InputKind};
 
 use super::{fetch, file};
 use crate::{
-    Workshop,
+    Workshop, evidence,
     keys::key_source,
     proving::{Conviction, slice_source},
     records::DoubtRecord,
@@ -17,6 +18,9 @@ pub(super) async fn judge(
 ) -> Result<Vec<Conviction>, Setback> {
     if doubt.replies.is_empty() {
         return Ok(Vec::new());
+    }
+    if doubt.false_lots_signer().is_some() {
+        return Ok(vec![judge_lot(shop, doubt).await?]);
     }
     let request = Request::from_bytes(&doubt.request).map_err(Setback::lost)?;
     let keys = request.reads().zip(doubt.key_bytes.clone()).map(|it| (it.0.kind, key_source(it)));
@@ -32,4 +36,17 @@ pub(super) async fn judge(
     let lies = shop.compute(replay).await?.map_err(Setback::of_mistrial)?;
     drop(memory);
     file(shop, &lies).await
+}
+
+async fn judge_lot(shop: &Workshop, doubt: &DoubtRecord) -> Result<Conviction, Setback> {
+    let stored = Vec::from_iter(doubt.slices.iter().map(|&it| slice_source(doubt.upload, it)));
+    let stored = fetch(shop, &stored).await?.concat();
+    let mut bundle = FalseLot::from_bytes(&stored).map_err(Setback::lost)?;
+    let shards = bundle.lot.shards.iter().map(|&digest| Input { kind: InputKind::Shard, digest });
+    let shards = shards.zip(doubt.key_bytes.clone()).map(|it| (it.0.kind, key_source(it)));
+    let (shards, _memory) = (Vec::from_iter(shards), shop.memory.take(doubt.memory_bytes).await);
+    bundle.shards = fetch(shop, &shards).await?;
+    let judged = shop.compute(move || bundle.verify().map(|verdict| (verdict, bundle.to_bytes())));
+    let (verdict, whole) = judged.await?.map_err(|it| Setback::Bug(it.to_string()))?;
+    Ok(Conviction { verdict, evidence: evidence::file_bundle(shop, whole.into()).await? })
 }

@@ -1,0 +1,67 @@
+//! What is recorded of each lot as soon as it has been examined. `journal/lots-pay.md` has the reasons.
+//!
+//! A batch's true lots are its *tab*, which is recorded as a run that is over. This leader does not
+//! take that run up while the batch is open, but any later one does, and so pays it.
+//! A false lot is recorded as a doubt, which any leader judges.
+
+use rand::RngExt;
+use shardproof_protocol::Id;
+use shardproof_prover::Plan;
+
+use super::{
+    Event, Move, Proving,
+    tasks::{Task, Work},
+};
+use crate::records::{DoubtRecord, Journal, RunRecord, key, put};
+use crate::spec::RunSpec;
+
+impl Proving {
+    /// Records the lots so far, in place of any earlier record of this `tab`.
+    pub fn record_lots(&mut self, tab: &RunSpec) -> RunRecord {
+        let plan = Plan::new(&tab.key, tab.witnesses.into(), self.rules.grouping);
+        let record = RunRecord::of_lots(tab, &plan, self.feed_head().count);
+        self.emit(Event::Commit(vec![put(key::run(tab.job.run), &record)]));
+        record
+    }
+
+    /// Gives the `tab` a receipt of its own, at once.
+    pub(crate) fn pay_lots(&mut self, tab: RunSpec) {
+        let record = self.record_lots(&tab);
+        self.journals.insert(tab.job.run, Journal { record, entries: Vec::new() });
+        self.accept_lots(&tab.job);
+        self.once_durable(tab.job.run, Move::Account);
+    }
+
+    /// Records a false lot, under a new run and folder. Once its bundle is stored in that folder, the
+    /// task is for [`Self::open_trial`]. `None` if one lie of this worker is enough already.
+    pub fn accuse(&mut self, mut lot: DoubtRecord) -> Option<(Id, Task)> {
+        let liar = lot.false_lots_signer().filter(|liar| !self.convicts.contains(liar))?;
+        let mut known = self.doubts.values().map(|it| &it.record);
+        // The trial for another circuit may wait for a damaged shard.
+        if known.any(|it| it.cut == lot.cut && it.false_lots_signer() == Some(liar)) {
+            return None;
+        }
+        let folder = Id(self.rng.random());
+        (lot.job.run, lot.upload) = (folder, folder);
+        let trial = self.task(folder, Work::Judge(Box::new(lot.clone())));
+        self.record_doubt(&trial, lot);
+        Some((folder, trial))
+    }
+
+    /// It goes before other replays, since it is sure to convict.
+    pub fn open_trial(&mut self, trial: Task) {
+        self.later.0.push_front(trial);
+        self.start_later();
+    }
+
+    /// Whether a false lot of this run's batch is about to be judged.
+    pub(super) fn has_false_lot(&self, run: Id) -> bool {
+        let Some(Journal { record: run, .. }) = self.journals.get(&run) else { return false };
+        let mut ready = self.doubts.iter().filter(|(task, _)| !self.key_waits.contains_key(task));
+        ready.any(|(_, it)| {
+            let job = &it.record.job;
+            it.record.false_lots_signer().is_some()
+                && (&job.tenant, job.batch) == (&run.tenant, run.batch)
+        })
+    }
+}
