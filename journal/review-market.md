@@ -57,4 +57,4 @@ One judge was away while the rest accused a liar, and a restore then lost the ve
 
 A judge now replays each `*.bundle` in its folder that has no vote, even while the service is down. It trusts that file no more than one from the service, and tries a half-copied one again. The test is `a_bundle_that_is_handed_over_gets_a_vote_once_it_convicts`.
 
-People must still hand the bundle over before the liar's unbonding ends. Judges do not serve bundles to each other, since that would need a private channel between them.
+That still needed a person. Judges now [hand each other bundles](judges-share-bundles.md).

@@ -88,6 +88,11 @@ impl Worker {
     pub(crate) fn may_be_accused(&self, time: u64) -> bool {
         self.is_held() && self.slashAt == 0 && (self.freeAt == 0 || time < self.freeAt)
     }
+
+    /// Whether a vote can still bring an accusation, or show an objector who has the bundle.
+    pub(crate) fn takes_votes(&self, time: u64) -> bool {
+        self.may_be_accused(time) || (self.is_held() && self.objections != 0)
+    }
 }
 
 /// What was fixed when the contract was deployed.

@@ -1,20 +1,19 @@
-//! Calling a market's HTTP counter. Nothing on it is secret, and its callers need not trust it: the
-//! coordinators check a ticket, and the contract checks a path.
+//! Calling a market's HTTP counter. Its callers need not trust it: the coordinators check a ticket,
+//! the contract checks a path, and a judge replays a bundle.
 
 use std::time::Duration;
 
 use alloy_primitives::{B256, U256};
 use anyhow::{Context, Result, ensure};
-use reqwest::RequestBuilder;
+use reqwest::{Method, RequestBuilder};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use shardproof_protocol::{Address, Ticket};
 use shardproof_relay::Url;
 
 use crate::Vote;
+use crate::plea::{Holding, Pass, Plea, SEALED_BYTES};
 
 const TIMEOUT: Duration = Duration::from_secs(20);
-/// No call or answer comes near it.
-pub(crate) const MAX_BODY_BYTES: usize = 16 << 10;
 
 /// One worker's pay, in wei.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -57,15 +56,44 @@ impl Counter {
         self.call(self.http.post(format!("{}/v1/votes", self.url)).json(vote)).await
     }
 
+    pub(crate) async fn holdings(&self, pass: &Pass) -> Result<Vec<Holding>> {
+        self.call(self.as_judge(pass, Method::GET, "holdings")?).await
+    }
+
+    /// Those that wait for this judge's answer.
+    pub(crate) async fn pleas(&self, pass: &Pass) -> Result<Vec<Plea>> {
+        self.call(self.as_judge(pass, Method::GET, "pleas")?).await
+    }
+
+    /// The sealed piece, or no bytes if it has yet to come.
+    pub(crate) async fn plead(&self, pass: &Pass, plea: &Plea) -> Result<Vec<u8>> {
+        Self::read(self.as_judge(pass, Method::POST, "pleas")?.json(plea)).await
+    }
+
+    pub(crate) async fn answer(&self, pass: &Pass, plea: &Plea, sealed: Vec<u8>) -> Result<()> {
+        let path = format!("pleas/{}", plea.name());
+        Self::read(self.as_judge(pass, Method::PUT, &path)?.body(sealed)).await.map(drop)
+    }
+
+    fn as_judge(&self, pass: &Pass, method: Method, path: &str) -> Result<RequestBuilder> {
+        let request = self.http.request(method, format!("{}/v1/{path}", self.url));
+        Ok(request.header(Pass::HEADER, serde_json::to_string(pass)?))
+    }
+
     async fn call<T: DeserializeOwned>(&self, request: RequestBuilder) -> Result<T> {
+        let body = Self::read(request).await?;
+        serde_json::from_slice(&body).context("the answer is not a market's; check --market-url")
+    }
+
+    async fn read(request: RequestBuilder) -> Result<Vec<u8>> {
         let mut response = request.send().await.context("cannot reach the market")?;
         let mut body = Vec::new();
         while let Some(piece) = response.chunk().await? {
             body.extend(piece);
-            ensure!(body.len() <= MAX_BODY_BYTES, "the market's answer is far too long");
+            ensure!(body.len() <= SEALED_BYTES, "the market's answer is far too long");
         }
         let (status, said) = (response.status(), String::from_utf8_lossy(&body));
         ensure!(status.is_success(), "the market says {status}: {said:.200?}");
-        serde_json::from_slice(&body).context("the answer is not a market's; check --market-url")
+        Ok(body)
     }
 }

@@ -6,6 +6,8 @@
 //!                                  └─────────────────┴──────▶ contract ◀─────────┘
 //! ```
 //!
+//! A judge gets a bundle that the service has lost from another judge, sealed, through the market.
+//!
 //! Nothing here remembers what it has sent. Each duty reads the contract at one block, and sends what
 //! that block lacks. So a restart, a dropped transaction and a reorganization are one case.
 
@@ -15,6 +17,7 @@ mod duty;
 pub mod judge;
 pub mod market;
 pub mod owner;
+mod plea;
 mod renewal;
 mod sheet;
 mod vote;

@@ -31,6 +31,10 @@ pub enum Domain {
     Stake,
     /// A judge's naming of the worker that its vote is against.
     Vote,
+    /// A judge's wish for a piece of another's bundle.
+    Plea,
+    /// A judge's call on its market.
+    Pass,
 }
 
 impl Domain {
@@ -44,6 +48,8 @@ impl Domain {
             Self::Note => "shardproof/1/note\0",
             Self::Stake => "shardproof/1/stake\0",
             Self::Vote => "shardproof/1/vote\0",
+            Self::Plea => "shardproof/1/plea\0",
+            Self::Pass => "shardproof/1/pass\0",
         };
         let hash = Keccak256::new().chain_update(tag).chain_update(signer.0).chain_update(body);
         Message::from_digest(hash.finalize().into())
@@ -137,6 +143,8 @@ mod tests {
             Domain::Note,
             Domain::Stake,
             Domain::Vote,
+            Domain::Plea,
+            Domain::Pass,
         ];
         for (i, made_for) in domains.into_iter().enumerate() {
             let signature = identity.sign(made_for, b"body");

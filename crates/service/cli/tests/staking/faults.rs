@@ -21,6 +21,24 @@ async fn await_objections(stage: &Stage, member: &Member, bits: u8) {
     until(&format!("the objections are {bits:05b}"), has).await.unwrap();
 }
 
+/// Runs `backup` or `restore` on the coordinator, which has been killed, and starts it again.
+async fn maintain(stage: &Stage, words: &str) {
+    let coordinator = &stage.cluster.coordinators[0];
+    let words = format!("{words} backup --dir {}", coordinator.disk.display());
+    stage.run(&words, &stage.payer).await.unwrap();
+    coordinator.process.restart().unwrap();
+}
+
+/// Starts it as a liar, and gives it a job.
+async fn let_lie(stage: &Stage, dir: &Scratch, liar: &Member) -> Process {
+    let process = stage.start(liar, Some("lie:wires,insist")).unwrap();
+    let tenant = &stage.tenants[0];
+    let batch = tenant.batches.next(1, dir.path()).unwrap();
+    let job = tenant.client.submit(tenant.circuit.id, 0, &batch.witnesses[0], Default::default());
+    job.await.unwrap();
+    process
+}
+
 /// Collects until `tally` is met. The contract must then have paid just that, and hold only the stake.
 async fn settle(stage: &Stage, member: &Member, earned: U256) {
     stage.collect(member, earned).await.unwrap();
@@ -58,19 +76,14 @@ async fn pay_is_exact_through_a_reorganization_lost_books_and_a_restore() {
 
     // The restore loses a receipt that was paid, and gives its number to another run.
     let coordinator = &stage.cluster.coordinators[0];
-    let maintain = async |words: &str| {
-        let words = format!("{words} backup --dir {}", coordinator.disk.display());
-        stage.run(&words, &stage.payer).await.unwrap();
-        coordinator.process.restart().unwrap();
-    };
     coordinator.process.kill();
-    maintain("backup --out").await;
+    maintain(&stage, "backup --out").await;
     stage.prove(0).await.unwrap();
     let third = tally().await;
     settle(&stage, &member, third).await;
     coordinator.process.kill();
     fs::remove_dir_all(&coordinator.disk).unwrap();
-    maintain("restore --replace --accept-loss --from").await;
+    maintain(&stage, "restore --replace --accept-loss --from").await;
     assert_eq!(tally().await, second);
     let tenant = &stage.tenants[0];
     let batch = tenant.batches.numbered(1, 1, dir.path()).unwrap();
@@ -149,12 +162,7 @@ async fn a_liar_is_slashed_though_votes_bundles_and_blocks_are_lost() {
     let stage = stage(&dir, &[]).await;
     let liar = stage.enrol("liar").await.unwrap();
     stage.judges[2..].iter().for_each(|(judge, _)| judge.kill());
-    let _liar = stage.start(&liar, Some("lie:wires,insist")).unwrap();
-    let tenant = &stage.tenants[0];
-    let batch = tenant.batches.next(1, dir.path()).unwrap();
-    let submitted =
-        tenant.client.submit(tenant.circuit.id, 0, &batch.witnesses[0], Default::default());
-    submitted.await.unwrap();
+    let _liar = let_lie(&stage, &dir, &liar).await;
     for (judge, _) in &stage.judges[..2] {
         await_log(judge, "voted").await;
     }
@@ -175,14 +183,47 @@ async fn a_liar_is_slashed_though_votes_bundles_and_blocks_are_lost() {
     until("it is accused again", is_accused).await.unwrap();
 
     // A judge that has not seen the bundle objects, and takes that back once it has.
+    // Without the market, only the service can give it one.
+    stage.market.kill();
     stage.judges[3].0.restart().unwrap();
     await_objections(&stage, &liar, 0b01000).await;
     coordinator.restart().unwrap();
     await_objections(&stage, &liar, 0).await;
+    stage.market.restart().unwrap();
     stage.await_slashing(&liar).await.unwrap();
 
     let mut files = fs::read_dir(dir.path().join("judge-3")).unwrap().map(|it| it.unwrap().path());
     let kept = files.find(|path| path.extension().is_some_and(|it| it == "bundle")).unwrap();
     let verdict = stage.run(&format!("evidence verify {}", kept.display()), &stage.payer).await;
     assert_eq!(verdict.unwrap()["worker"], json!(liar.address));
+}
+
+#[tokio::test]
+async fn a_liar_is_slashed_though_a_restore_loses_a_verdict_that_one_judge_saw() {
+    let dir = Scratch::new();
+    let stage = stage(&dir, &[]).await;
+    let (liar, coordinator) = (stage.enrol("liar").await.unwrap(), &stage.cluster.coordinators[0]);
+    stage.judges[1..].iter().for_each(|(judge, _)| judge.kill());
+    coordinator.process.kill();
+    maintain(&stage, "backup --out").await;
+    let lying = let_lie(&stage, &dir, &liar).await;
+    await_log(&stage.judges[0].0, "voted").await;
+    lying.kill();
+    coordinator.process.kill();
+    fs::remove_dir_all(&coordinator.disk).unwrap();
+    maintain(&stage, "restore --replace --accept-loss --from").await;
+    assert!(stage.operator.verdicts(0).await.unwrap().is_empty());
+
+    // Two more make a quorum with the first one's bundle.
+    stage.judges[1..3].iter().for_each(|(judge, _)| judge.restart().unwrap());
+    let is_accused = async || Ok(stage.standing(&liar).await? == Standing::Accused);
+    until("it is accused", is_accused).await.unwrap();
+
+    // A fourth objects. It learns better from those two, though the market has forgotten all votes.
+    stage.judges[0].0.kill();
+    stage.market.kill();
+    stage.judges[3].0.restart().unwrap();
+    await_objections(&stage, &liar, 0b01000).await;
+    stage.market.restart().unwrap();
+    stage.await_slashing(&liar).await.unwrap();
 }

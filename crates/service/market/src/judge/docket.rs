@@ -15,6 +15,7 @@ use shardproof_local::files::{self, SECRET};
 use shardproof_protocol::{Address, Identity, api::MAX_CELLS};
 
 use super::adjourned::Adjourned;
+use crate::plea::Holding;
 use crate::{Charge, Vote};
 
 pub(super) struct Docket {
@@ -46,9 +47,9 @@ impl Docket {
         Ok(Self { dir: dir.into(), votes: Mutex::new(votes), _lock })
     }
 
-    /// Where the next bundle is to be fetched, with nothing left of the last.
-    pub(super) fn scratch(&self) -> Result<PathBuf> {
-        let scratch = self.dir.join("hearing");
+    /// Where the next bundle of one duty is to be fetched, with nothing left of the last.
+    pub(super) fn scratch(&self, duty: &str) -> Result<PathBuf> {
+        let scratch = self.dir.join(duty);
         if scratch.try_exists()? {
             fs::remove_dir_all(&scratch)?;
         }
@@ -98,6 +99,12 @@ impl Docket {
 
     pub(super) fn has(&self, evidence: Digest) -> bool {
         self.held().contains_key(&self.bundle(evidence))
+    }
+
+    /// The bundle of its own vote about the same worker and request.
+    pub(super) fn find(&self, Holding { worker, request, .. }: Holding) -> Option<PathBuf> {
+        let is_same = |it: Charge| (it.worker, it.request) == (worker, request);
+        self.held().iter().find(|(_, vote)| is_same(vote.charge)).map(|(path, _)| path.clone())
     }
 
     pub(super) fn convicts(&self, worker: Address) -> bool {

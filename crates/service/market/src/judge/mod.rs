@@ -5,8 +5,11 @@
 
 mod adjourned;
 mod clerk;
+mod courier;
 mod docket;
 
+use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -17,13 +20,15 @@ use anyhow::{Context, Result, ensure};
 use shardproof_circuit::Digest;
 use shardproof_protocol::{Address, Identity};
 use shardproof_relay::Signer;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, error::Elapsed, sleep};
 
 use adjourned::Adjourned;
 pub use clerk::Clerk;
+use courier::Courier;
 use docket::Docket;
 
 use crate::duty::{each, repeat};
+use crate::plea::Holding;
 use crate::{Contract, Counter, Vote, Wallet, calls, ether, unix_seconds};
 
 /// More than a block has room to accuse.
@@ -31,6 +36,8 @@ const OBJECTIONS_AT_ONCE: usize = 500;
 /// The limit of a transaction with one.
 const OBJECTION_GAS: u64 = 100_000;
 const STALE_AFTER_SECONDS: u64 = 3600;
+/// In periods: how long the service has to give a bundle, before another judge is asked for it.
+const HEAD_START: u32 = 6;
 
 /// What a judge is started with.
 pub struct Config {
@@ -40,7 +47,7 @@ pub struct Config {
     pub key: Identity,
     /// The most that is offered for a unit of gas, in wei.
     pub max_fee: u128,
-    /// Where its votes go.
+    /// Where its votes go, and where it meets the other judges.
     pub market: Counter,
     /// For its votes and their bundles.
     pub dir: PathBuf,
@@ -63,18 +70,27 @@ pub async fn run(config: Config) -> Result<Infallible> {
     let (address, period) = (config.key.address(), config.period);
     let docket = Docket::open(&config.dir, address)
         .with_context(|| format!("cannot use {}", config.dir.display()))?;
-    let seat = config.contract.await_terms().await.judges.iter().position(|it| *it == address);
+    let panel = &config.contract.await_terms().await.judges;
+    let seat = panel.iter().position(|it| *it == address);
     let seat = seat.with_context(|| format!("{address} is not one of this contract's judges"))?;
     let signer = Signer::from_key(&hex::encode(config.key.secret()))?;
     let wallet = Wallet::dedicated(signer, config.max_fee);
     let judge = Judge { config, wallet, bit: 1 << seat, docket };
     tracing::info!(%address, "judge started");
     let (mut adjourned, mut handed) = (Adjourned::new(period), Adjourned::new(period));
+    let Config { market, key, contract, .. } = &judge.config;
+    let courier =
+        Courier { market, key, contract: Address(contract.address.into()), panel, period };
+    let (mut lacked, mut asked) = (BTreeSet::new(), Adjourned::new(period));
+    let ask = async || judge.ask_others(&courier, &mut lacked, &mut asked).await;
+    let serve = async || courier.serve(|holding| judge.docket.find(holding)).await;
     tokio::select! {
         never = repeat("objecting", period, async || judge.object().await) => Ok(never),
         never = repeat("hearing", period, async || judge.hear_all(&mut adjourned).await) => Ok(never),
         never = repeat("reading its folder", period, async || judge.hear_handed(&mut handed).await) => Ok(never),
         never = repeat("voting", period, async || judge.send_votes().await) => Ok(never),
+        never = repeat("asking other judges", period * HEAD_START, ask) => Ok(never),
+        never = repeat("answering other judges", period, serve) => Ok(never),
     }
 }
 
@@ -136,17 +152,55 @@ impl Judge {
         }
         let cases = verdicts.iter().map(|it| (it.worker, it.evidence)).collect();
         let hear = async |&(worker, evidence): &(Address, Digest)| {
-            self.hear(worker, evidence).await.with_context(|| format!("{evidence} about {worker}"))
+            let fetch = async |bundle: &Path| clerk.fetch(evidence, bundle).await.and(Ok(evidence));
+            let heard = self.hear(worker, "hearing", fetch).await;
+            heard.with_context(|| format!("{evidence} about {worker}"))
         };
         adjourned.hear_due(cases, hear).await;
         sleep(rest).await;
         Ok(())
     }
 
-    async fn hear(&self, worker: Address, evidence: Digest) -> Result<()> {
+    /// For the bundles that it lacks, and `lacked` a round ago. A restore may have lost their verdicts.
+    async fn ask_others(
+        &self,
+        courier: &Courier<'_>,
+        lacked: &mut BTreeSet<Holding>,
+        adjourned: &mut Adjourned<Holding>,
+    ) -> Result<()> {
+        let earlier = std::mem::replace(lacked, BTreeSet::from_iter(courier.holdings().await?));
+        // A judge who is away costs one wait, however many votes it has left behind.
+        let silent = RefCell::new(BTreeSet::new());
+        let hear = async |&holding: &Holding| {
+            let Holding { worker, holder, .. } = holding;
+            if self.docket.find(holding).is_some() {
+                return Ok(());
+            }
+            let fetch = async |bundle: &Path| {
+                ensure!(!silent.borrow().contains(&holder), "that judge is away");
+                courier.fetch(holding, bundle).await?;
+                Ok(Digest::of_file(bundle)?)
+            };
+            let heard = self.hear(worker, "asking", fetch).await;
+            if heard.as_ref().is_err_and(|error| error.is::<Elapsed>()) {
+                silent.borrow_mut().insert(holder);
+            }
+            heard.with_context(|| format!("the bundle of judge {holder} about {worker}"))
+        };
+        adjourned.hear_due(lacked.intersection(&earlier).copied().collect(), hear).await;
+        Ok(())
+    }
+
+    /// `fetch` writes a bundle, and returns its digest. Its source is not trusted.
+    async fn hear(
+        &self,
+        worker: Address,
+        duty: &str,
+        fetch: impl AsyncFnOnce(&Path) -> Result<Digest>,
+    ) -> Result<()> {
         ensure!(self.docket.has_room_for(worker), "it has been convicted often enough");
-        let bundle = self.docket.scratch()?;
-        self.config.clerk.fetch(evidence, &bundle).await?;
+        let bundle = self.docket.scratch(duty)?;
+        let evidence = fetch(&bundle).await?;
         let charge = self.config.clerk.replay(&bundle).await?;
         ensure!(charge.worker == worker, "the bundle is about {}", charge.worker);
         self.docket.file(evidence, Vote::sign(&self.config.key, charge), &bundle)?;
@@ -162,7 +216,7 @@ impl Judge {
         let block = contract.latest().await?;
         let staked = contract.staked(block).await?;
         let is_wanted = |vote: &Vote| {
-            staked.get(&vote.charge.worker).is_some_and(|it| it.may_be_accused(block.time))
+            staked.get(&vote.charge.worker).is_some_and(|it| it.takes_votes(block.time))
         };
         each(votes.into_iter().filter(is_wanted), async |vote| market.vote(&vote).await).await
     }

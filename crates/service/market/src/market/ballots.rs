@@ -5,15 +5,19 @@ use std::collections::BTreeMap;
 use shardproof_circuit::Digest;
 use shardproof_protocol::{Address, api::MAX_CELLS};
 
+use crate::plea::Holding;
 use crate::{Vote, calls};
+
+/// They fit in one answer. Others move up as these are voted for.
+const MAX_HOLDINGS: usize = 4000;
 
 /// By worker and judge. A judge's votes crowd out nobody else's.
 #[derive(Default)]
-pub(super) struct Ballots(BTreeMap<(Address, Address), Vec<Vote>>);
+pub(crate) struct Ballots(BTreeMap<(Address, Address), Vec<Vote>>);
 
 impl Ballots {
     /// The vote must be sound, and a judge's. Each cell may have convicted the worker for another request.
-    pub(super) fn add(&mut self, vote: Vote) {
+    pub(crate) fn add(&mut self, vote: Vote) {
         let votes = self.0.entry((vote.charge.worker, vote.judge)).or_default();
         if votes.len() < MAX_CELLS as usize && !votes.iter().any(|it| reply(it) == reply(&vote)) {
             votes.push(vote);
@@ -22,6 +26,20 @@ impl Ballots {
 
     pub(super) fn retain(&mut self, is_open: impl Fn(Address) -> bool) {
         self.0.retain(|&(worker, _), _| is_open(worker));
+    }
+
+    /// The votes of others that this judge has not cast.
+    pub(super) fn lacked_by(&self, judge: Address) -> Vec<Holding> {
+        let holding = |Vote { charge, judge, .. }: &Vote| Holding {
+            worker: charge.worker,
+            request: charge.request,
+            holder: *judge,
+        };
+        let is_lacked = |it: &Holding| {
+            let mut own = self.0.get(&(it.worker, judge)).into_iter().flatten();
+            own.all(|vote| vote.charge.request != it.request)
+        };
+        self.0.values().flatten().map(holding).filter(is_lacked).take(MAX_HOLDINGS).collect()
     }
 
     /// At most one for each worker.

@@ -10,8 +10,10 @@ use axum::{Json, Router};
 use shardproof_protocol::{Address, Ticket};
 
 use super::{Market, locked};
-use crate::counter::MAX_BODY_BYTES;
 use crate::{Pay, Vote};
+
+/// No vote comes near it.
+const MAX_BODY_BYTES: usize = 16 << 10;
 
 type Answer<T> = Result<Json<T>, (StatusCode, String)>;
 
@@ -21,7 +23,8 @@ pub(super) fn routes(market: Arc<Market>) -> Router {
         .route("/v1/pay/{worker}", get(pay))
         .route("/v1/votes", post(vote))
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
-        .with_state(market)
+        .with_state(market.clone())
+        .merge(market.exchange.clone().routes())
 }
 
 async fn ticket(State(market): State<Arc<Market>>, Path(worker): Path<Address>) -> Answer<Ticket> {
@@ -45,8 +48,8 @@ async fn vote(State(market): State<Arc<Market>>, Json(vote): Json<Vote>) -> Answ
         ));
     }
     let view = market.view();
-    if view.workers.get(&vote.charge.worker).is_some_and(|it| it.may_be_accused(view.block.time)) {
-        locked(&market.ballots).add(vote);
+    if view.workers.get(&vote.charge.worker).is_some_and(|it| it.takes_votes(view.block.time)) {
+        locked(&market.exchange.ballots).add(vote);
     }
     Ok(Json(()))
 }

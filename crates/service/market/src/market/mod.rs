@@ -3,6 +3,7 @@
 mod admission;
 mod ballots;
 mod books;
+mod exchange;
 mod http;
 mod payroll;
 
@@ -23,7 +24,8 @@ use crate::contract::{Block, Roster};
 use crate::duty::{each, repeat};
 use crate::sheet::Sheet;
 use crate::{Contract, Standing, Terms, Wallet, calls};
-use {admission::Doorman, ballots::Ballots, books::Books};
+pub(crate) use exchange::Exchange;
+use {admission::Doorman, books::Books};
 
 /// What a market is started with.
 pub struct Config {
@@ -69,7 +71,7 @@ struct Market {
     terms: Terms,
     books: Books,
     view: Mutex<Option<Arc<View>>>,
-    ballots: Mutex<Ballots>,
+    exchange: Arc<Exchange>,
 }
 
 /// Serves judges and workers' owners on `listener`. Fails only at the start.
@@ -81,8 +83,8 @@ pub async fn run(config: Config, listener: TcpListener) -> Result<Infallible> {
     let books = Books::open(&config.dir, &name)
         .with_context(|| format!("cannot use {}", config.dir.display()))?;
     books.pass_over(&config.paid)?;
-    let (view, ballots) = Default::default();
-    let market = Arc::new(Market { config, terms, books, view, ballots });
+    let exchange = Exchange::new(Address(config.contract.address.into()), terms.judges.clone());
+    let market = Arc::new(Market { config, terms, books, view: Mutex::default(), exchange });
     while let Err(error) = market.watch().await {
         tracing::warn!("trying again: {error:#}");
         tokio::time::sleep(period).await;
@@ -137,11 +139,12 @@ impl Market {
     async fn penalize(&self) -> Result<()> {
         let (Config { contract, wallet, .. }, view) = (&self.config, self.view());
         let now = view.block.time;
-        let accusations = {
-            let mut ballots = locked(&self.ballots);
-            ballots.retain(|it| view.workers.get(&it).is_some_and(|it| it.may_be_accused(now)));
+        let mut accusations = {
+            let mut ballots = locked(&self.exchange.ballots);
+            ballots.retain(|it| view.workers.get(&it).is_some_and(|it| it.takes_votes(now)));
             ballots.accusations(self.terms.quorum)
         };
+        accusations.retain(|worker, _| view.workers[worker].may_be_accused(now));
         // The view may be from before this market's last call.
         let accused = each(accusations, async |(worker, call)| {
             if contract.worker(worker).await?.slashAt == 0 {
