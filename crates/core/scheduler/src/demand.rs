@@ -64,6 +64,8 @@ pub struct Demand<'a> {
     pub question: Option<Question>,
     /// Workers whose replies the run would not take.
     pub set_aside: &'a BTreeSet<Address>,
+    /// Suspects whom nothing can convict or clear. They are asked only once all others have failed the run.
+    pub benched: Option<&'a BTreeSet<Address>>,
 }
 
 impl Workload {

@@ -285,6 +285,7 @@ impl Rig {
                 attempt: job.attempt,
                 question: Some(Question { barrier: job.barrier, is_repeat: job.is_repeat, wanted }),
                 set_aside: &job.set_aside,
+                benched: None,
             })
         };
         self.scheduler.plan(&news, demand, self.suspects.clone());

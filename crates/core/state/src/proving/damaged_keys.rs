@@ -134,7 +134,7 @@ impl Proving {
     }
 
     /// Only its trial could tell whether a suspect is honest. Until then it may work for other cuts,
-    /// where a lie would convict it, and not for this one, where a lie would fail the job.
+    /// where a lie would convict it. In this one a lie would fail the job, so it is the last resort.
     fn bench_suspect(&mut self, task: &Task, cut: Digest) {
         let suspect = self.tasks.get_mut(&task.number).and_then(|(_, suspect)| suspect.take());
         let benched = match self.doubts.get(&task.number).map(|it| &it.record.replies[..]) {
@@ -142,7 +142,7 @@ impl Proving {
             _ => suspect,
         };
         if benched.is_some_and(|worker| self.benched.entry(cut).or_default().insert(worker)) {
-            self.review_runs();
+            self.news.extend(self.runs.keys());
         }
     }
 
@@ -150,14 +150,7 @@ impl Proving {
     pub(super) fn release_suspects(&mut self) {
         let is_mended = |cut: &Digest| self.key_waits.values().all(|wait| wait.cut != *cut);
         if self.benched.extract_if(.., |cut, _| is_mended(cut)).count() > 0 {
-            self.review_runs();
-        }
-    }
-
-    fn review_runs(&mut self) {
-        self.news.extend(self.runs.keys());
-        for id in Vec::from_iter(self.runs.keys().copied()) {
-            self.with_run(id, |_| ());
+            self.news.extend(self.runs.keys());
         }
     }
 

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, mem::take, sync::Arc};
 
 use shardproof_accountable::{Computation, Durable, Failure, Head, Next, Output, Record, Run};
-use shardproof_protocol::{Address, Id, Reply, Request, Source};
+use shardproof_protocol::{Id, Reply, Request, Source};
 use shardproof_prover::{Plan, Refusal};
 use shardproof_scheduler::{Answered, Demand, Workload};
 use shardproof_verifier::Fr;
@@ -47,8 +47,6 @@ pub struct Live {
     pub spares: BTreeSet<u32>,
     workload: Workload,
     slice_bytes: Vec<u64>,
-    /// Those whom it has set aside, and the suspects of its cut, if that has any.
-    excluded: Option<BTreeSet<Address>>,
     /// Whether workers may have answered its open barrier for an earlier leader.
     is_resumed: bool,
     /// Bodies of its records that are on their way to the blob store.
@@ -163,7 +161,7 @@ impl Proving {
 
     /// What a run wants of the workers, unless their part in it is over.
     pub fn demand(&self, id: Id) -> Option<Demand<'_>> {
-        let Live { run, workload, slice_bytes, is_resumed, excluded, .. } =
+        let Live { run, workload, slice_bytes, is_resumed, places, .. } =
             self.runs.get(&id).filter(|live| !live.is_over)?;
         Some(Demand {
             workload,
@@ -172,7 +170,8 @@ impl Proving {
             is_resumed: *is_resumed,
             attempt: run.journal().attempt(),
             question: run.question(),
-            set_aside: excluded.as_ref().unwrap_or(run.set_aside()),
+            set_aside: run.set_aside(),
+            benched: self.benched.get(&places.spec.cut),
         })
     }
 
@@ -271,7 +270,6 @@ impl Proving {
             places,
             spares: BTreeSet::new(),
             workload,
-            excluded: None,
             is_resumed: false,
             unsaved: 0,
             held: None,
@@ -292,7 +290,6 @@ impl Proving {
         let repeat = live.is_over.then(|| live.run.question()).flatten().filter(|it| it.is_repeat);
         repeat.into_iter().flat_map(|it| it.wanted).for_each(|want| live.run.give_up(want.chunk));
         self.news.extend(live.run.take_news().then_some(id));
-        live.excluded = self.benched.get(&live.places.spec.cut).map(|it| it | live.run.set_aside());
         match (live.run.is_blaming(), live.blaming_since) {
             (true, None) => {
                 let job = &live.workload.job;

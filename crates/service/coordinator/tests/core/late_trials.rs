@@ -485,6 +485,28 @@ async fn it_cannot_fail_the_next_job_of_its_own() {
 }
 
 #[tokio::test]
+async fn but_a_job_that_nobody_else_answers_is_given_to_it_and_ends() {
+    let lies: Script = |worker, it| if worker == 0 { first_lies(0, it) } else { Vec::new() };
+    let is_true: Script = |worker, it| if worker == 0 { truth(0, it) } else { Vec::new() };
+    for (script, has_sitter, ends) in
+        [(is_true, false, (1, 1)), (is_true, true, (1, 1)), (lies, true, (0, 2))]
+    {
+        let mut service = Service::start(1).await;
+        service.damage_shards().await;
+        service.run(2 * SECOND, first_lies).await;
+        if has_sitter {
+            service.join(1);
+        }
+        service.submit(1).await;
+        service.run(30 * SECOND, script).await;
+        let all = service.core.overview();
+        assert_eq!((all.proofs, all.failures), ends);
+        service.mend_shards().await;
+        assert_eq!(service.faulty(), 1);
+    }
+}
+
+#[tokio::test]
 async fn a_receipt_from_memory_reads_nothing_and_is_what_a_later_leader_would_draw_up() {
     let mut service = Service::start(4).await;
     service.holds = |task| matches!(task.work, Work::Account(_));

@@ -120,6 +120,7 @@ impl Job {
             attempt: 1,
             question: Some(question).filter(|it| !it.wanted.is_empty()),
             set_aside: &NOBODY,
+            benched: None,
         }
     }
 }
