@@ -28,4 +28,4 @@ The last two were judged by reading alone.
 | **An audit's sample was priced for one lane.** So a stacked tenant's allowance was up to 64 times what [the market's page](../docs/market.md#work-that-no-proof-vouches-for) states. | By reading |
 | **One damaged slice cleared colluders in other groups.** If the first table of a set that agrees could not be replayed, the audit went no further, and paid the set's other signers. | By reading |
 
-The documents no longer promise a proof's bytes (a1616ee8). The other two are fixed in 9f022e30. That fix was read, and has no test of its own.
+The documents no longer promise a proof's bytes (a1616ee8). The other two are fixed in 9f022e30. Their tests are `a_sample_costs_the_rows_of_all_its_lanes` and `a_table_that_cannot_be_replayed_clears_no_colluder`.

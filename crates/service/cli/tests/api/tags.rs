@@ -22,34 +22,41 @@ fn an_earlier_judge_agrees_with_ours_or_cannot_read_the_request() {
     let (earlier, bundle) = (install_earlier(&folder), folder.path("bundle"));
     let (worker, refusal) =
         (Identity::from_seed([1; 32]), Answer::Refusal(Refusal::MalformedShard));
-    for (layout, tag) in [(R1csLayout::Plain, 4), (R1csLayout::Quintic, 6)] {
+    for tag in 4..=7 {
+        let layout = if tag < 6 { R1csLayout::Plain } else { R1csLayout::Quintic };
         let circuit = Circuit::from_r1cs_in(&powers(40), layout).unwrap();
         let log_chunk = shardproof_prover::log_rows(&circuit);
-        let cut = Fixture::new(&circuit, &Witness::from_values(&[Fr::from(1); 121]), log_chunk);
+        let witness = || Witness::from_values(&[Fr::from(1); 121]);
+        let cut = match tag % 2 {
+            0 => Fixture::new(&circuit, &witness(), log_chunk),
+            _ => Fixture::stacked(&circuit, &[witness(), witness()], 1, log_chunk),
+        };
         let assignment = Assignment {
             job: JobName { tenant: "north".into(), batch: 0, run: Id::default() },
             key: cut.key.clone(),
             public: cut.public.clone(),
-            plan: Plan::new(&cut.key, 1, Grouping::One),
+            plan: Plan::new(&cut.key, 1 + tag % 2, Grouping::One),
             inputs: vec![Some(cut.named_inputs(0))],
         };
         let asked = assignment.request(0, &Query::Wires);
         assert!(asked.to_bytes().starts_with(format!("shardproof/{tag}/request\0").as_bytes()));
-        let under_4 = Request { is_extended: false, ..asked.clone() };
+        let unextended = Request { is_extended: false, ..asked.clone() };
 
-        let inputs = [&cut.shards, &cut.bases, &cut.slices].map(|it| &it[0]);
+        let inputs = Vec::from_iter(cut.inputs(0).into_iter().map(|it| it.1.to_vec()));
         let mut judge =
-            Judge::new(&asked, inputs.map(|it| (Digest::of(it), it.clone().into()))).unwrap();
+            Judge::new(&asked, inputs.iter().map(|it| (Digest::of(it), it.clone().into())))
+                .unwrap();
         let wires = judge.truth(&asked).unwrap();
         assert!(matches!(wires, Answer::Wires(_)));
         // The chunk that is cached by now must not change the answer.
-        assert_eq!(&judge.truth(&under_4).unwrap(), if tag == 4 { &wires } else { &refusal });
+        assert_eq!(&judge.truth(&unextended).unwrap(), if tag < 6 { &wires } else { &refusal });
 
         let verdict = |request: &Request, answer: &Answer| {
             let reply = Reply::sign(&worker, request.digest(), answer.to_bytes().into());
             let Testimony { worker, answer, signature, .. } = (&reply).into();
             let is_new = request.is_extended;
-            let (request, inputs) = (request.clone(), inputs.map(|it| it.clone().into()).to_vec());
+            let (request, inputs) =
+                (request.clone(), inputs.iter().map(|it| it.clone().into()).collect());
             let bytes = Evidence { request, worker, answer, signature, inputs }.to_bytes();
             std::fs::write(&bundle, &bytes).unwrap();
             let theirs = Command::new(&earlier).args(["evidence", "verify"]).arg(&bundle).output();
@@ -60,8 +67,8 @@ fn an_earlier_judge_agrees_with_ours_or_cannot_read_the_request() {
         };
         let of_both = |request| [&wires, &refusal].map(|answer| verdict(request, answer));
         assert_eq!(of_both(&asked), [ACQUITS, CONVICTS]);
-        if tag != 4 {
-            assert_eq!(of_both(&under_4), [CONVICTS, ACQUITS]);
+        if tag >= 6 {
+            assert_eq!(of_both(&unextended), [CONVICTS, ACQUITS]);
         }
     }
 }
