@@ -40,14 +40,39 @@ Any leader reads the spare if the pack is lost. Its name follows from the slices
 | Copy the whole witness at the first doubt | One junk reply from a free key would double a job's writes. |
 | Copy every suspect chunk | Most are signed by the convict alone, and need no trial. |
 | Keep packs in the coordinator's disk cache | They would push out keys, outlive their job on a disk that no collector visits, and be lost with the leader. |
-| Ask the chunk's workers for the slice | Not built. It needs a new order, reports of up to 120 MiB from untrusted workers, and a release that waits for every trial. It would still fail if the liar is the only worker with the slice. |
+| Ask the chunk's workers for the slice | It came later, for a slice that is lost before it is copied. See below. |
 | Fail the job, so that the tenant sends the witness again | It takes a true proof from the tenant, for the sake of one ban. |
 
 **Cost.** One read and one write for each such chunk, and nothing for a clean job. A copy that fails is not tried again, and a backup takes no spares.
 
 **Tests.** `a_liar_in_a_proved_run_is_convicted_though_its_slice_is_damaged` and `so_is_a_liar_whom_only_the_audit_finds_behind_a_convict`.
 
+## A slice that is destroyed first
+
+A spare comes too late for a slice that is destroyed after the workers have fetched it, and before any doubt arises. The liar went free, unless the witness came again.
+
+**Fix.** Whoever answered that chunk truly still has the slice on its disk. So once the run is over, the leader *recalls* it from the run's workers, the chunk's signers first, and stores it as the spare.
+Only then are they told to forget the run, and its audit and its receipt wait too. If a trial fails the job, every other chunk that failed a check is copied or recalled as well.
+
+No worker is trusted. The signed request names each slice by its digest, which the leader and then the judge both check. So evidence and judges are unchanged, and a false copy convicts nobody.
+The leader asks for 256 KiB at a time, and holds one chunk's slices at once. A worker that sends other bytes, or is silent for 5 s, is asked for nothing more of that run.
+
+**Cost.** Nothing for a clean job. A run with a doubt releases its workers only when its spares are stored. A worker of an earlier build does not know the order, and is passed over.
+
+| option | why not |
+|---|---|
+| Convict a malformed answer by its shape alone | It would have passed the old test, whose liar signs junk, and caught no lie of the right shape. A verdict and a judge's vote also name the true answer's digest, which nobody could compute. |
+| Convict the only signer of a chunk that fails its checks | Every judge would need a second kind of evidence, and the setup. A hostile coordinator could also name bases of no setup, under which true answers fail. A flawless run on other values passes anyway. |
+| Take the proved attempt's answer for the truth | A proof vouches for some witness, and not for the one with that digest. A tenant and a coordinator could prove with another, and frame an honest worker. |
+| Rebuild the slice from the other chunks | Its private inputs are in no other chunk. |
+| Pay the chunk's signers untried | That pays the liar. Once the slice is back, the honest ones are tried and paid. |
+
+**Tests.** From `so_is_one_whose_slice_was_destroyed_before_it_lied` to `a_long_slice_is_handed_back_in_pieces` in `late_trials.rs`, and `a_worker_hands_a_slice_back_until_its_run_is_released` on a real gateway.
+
 ## Still open
 
-Evidence holds the slice, so none can exist once every copy is gone. That now takes a slice that is destroyed before any doubt arises, and that the leader does not have in memory, in a run whose witness never comes again.
-`so_is_one_whose_slice_was_destroyed_before_it_lied`, in the coordinator's `late_trials.rs`, is expected to fail.
+The liar escapes if no worker hands the slice back. It may be the only one who fetched it, or the others may have left, or been released by a new leader. A run that ends before any doubt arises releases its workers at once.
+
+No fix covers that. An answer is false only if it differs from the chunk function's on the bytes with that digest. A liar can answer flawlessly for other values.
+Without the slice, a judge could tell that from the truth only by inverting BLAKE3. Nor may a refusal convict, since an honest worker can lose its disk.
+`a_liar_is_convicted_though_no_worker_hands_its_destroyed_slice_back`, in `late_trials.rs`, is expected to fail.

@@ -453,6 +453,8 @@ impl Core {
             Failed(run, failure) => self.ledger.fail(run, failure),
             JournalLost(run) => self.ledger.rerun(run),
             Lied { run, worker, request } => self.fleet.timelines.mark_lie(run, worker, request),
+            Recall(worker, recall) => self.fleet.order(worker, Order::Recall(recall)),
+            Release(worker, run) => self.fleet.release(worker, run),
             Convicted(verdict) => {
                 self.fleet.ban((&verdict).into());
                 self.awaited = self.issued;

@@ -19,7 +19,7 @@ pub use key_file::{KeyError, KeyFile};
 pub use latest_mark::{LatestMark, MARK_HEADER};
 pub use note::{Accepted, Closed, Note, Payslip, Says, SignedNote, Stamp, Terms};
 pub use receipt::SignedReceipt;
-pub use session::{Commission, Dropped, Hello, Order, Report, Source};
+pub use session::{Commission, Dropped, Hello, Order, Recall, Report, Source};
 pub use shardproof_accountable::{
     Acquittal, Address, Bundle, Evidence, FalseLot, Id, Identity, JobName, Judge, Lot, Mistrial,
     Reply, Request, Said, Signature, Verdict, Workbench, WrongInput, try_bundle,

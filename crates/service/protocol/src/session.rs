@@ -1,6 +1,7 @@
 //! What a coordinator and a worker say to each other. While a session lasts, each
 //! [`Order::Assign`] or [`Order::Calculate`] is answered by exactly one [`Report::Reply`] or [`Report::Dropped`].
 
+use std::io::{Read, Seek, SeekFrom};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -36,6 +37,32 @@ impl Commission {
     pub const MAX_ANSWER_BYTES: usize = 512 << 10;
 }
 
+/// One piece of a slice that the coordinator has lost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Recall {
+    /// The run for which the worker fetched it.
+    pub run: Id,
+    /// The digest of the whole slice.
+    pub slice: Digest,
+    /// Where the piece begins.
+    pub offset: u64,
+}
+
+impl Recall {
+    /// Only a slice's last piece is shorter.
+    pub const PIECE_BYTES: usize = 256 << 10;
+
+    /// Reads the piece from its slice. It is empty if that fails.
+    pub fn read(&self, slice: Option<impl Read + Seek>) -> Bytes {
+        let read = slice.and_then(|mut slice| {
+            let mut piece = Vec::new();
+            slice.seek(SeekFrom::Start(self.offset)).ok()?;
+            slice.take(Self::PIECE_BYTES as u64).read_to_end(&mut piece).ok().map(|_| piece)
+        });
+        read.unwrap_or_default().into()
+    }
+}
+
 /// From the coordinator to a worker.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Order {
@@ -55,6 +82,8 @@ pub enum Order {
     /// The run is over: its slices, state and replies are forgotten, and its requests dropped.
     #[allow(missing_docs, reason = "the fields are named")]
     Release { run: Id },
+    /// Answered by one [`Report::Recalled`].
+    Recall(Recall),
     /// The worker is banned, or has a newer session. This one ends.
     #[allow(missing_docs, reason = "the fields are named")]
     Dismiss { reason: String },
@@ -99,6 +128,8 @@ pub enum Report {
     },
     /// Answers one [`Order::Prefetch`], even if it failed.
     Prefetched,
+    /// The piece, unchecked. It is empty if the worker does not have the slice.
+    Recalled(Recall, Bytes),
     /// It is alive.
     Heartbeat {
         /// The speed of its downloads, once it has measured that.

@@ -1,7 +1,8 @@
 //! Which programs may talk to each other. There are two numbers, so that a change to what workers
 //! compute does not make every tenant upgrade.
 
-/// Raise it with any change to a request, an answer, a shard, a slice or a session's messages.
+/// Raise it with any change to a request, an answer, a shard, a slice or a session's messages,
+/// but for a new order that no proof needs: a worker that does not know it only joins again.
 /// Nobody signs this number. So if any answer changes, raise the request's tag too, or a worker that
 /// computed the older function would be convicted for it.
 pub const WORKER_PROTOCOL: Protocol = Protocol { name: "worker protocol", version: 6 };

@@ -15,7 +15,7 @@ use shardproof_protocol::api::SliceHeader;
 use shardproof_protocol::wire::pb;
 use shardproof_protocol::{
     Address, Commission, Dropped, Evidence, FalseLot, Hello, Id, Identity, JobName, Lot, Order,
-    Reply, Report, Request, Said, Signature, Source, Ticket,
+    Recall, Reply, Report, Request, Said, Signature, Source, Ticket,
 };
 use shardproof_prover::{Input, InputKind, Inputs, Place, Query, Scheme};
 use shardproof_verifier::Wiring;
@@ -157,8 +157,13 @@ fn orders() {
         id().prop_map(|run| Order::Release { run }),
         TEXT.prop_map(|reason| Order::Dismiss { reason }),
         any::<u32>().prop_map(|cell| Order::Move { cell }),
+        recall().prop_map(Order::Recall),
         Just(Order::Ping),
     ]);
+}
+
+fn recall() -> impl Strategy<Value = Recall> {
+    (id(), digest(), any::<u64>()).prop_map(|(run, slice, offset)| Recall { run, slice, offset })
 }
 
 #[test]
@@ -189,6 +194,7 @@ fn reports() {
         (option::of(any::<u64>()), any::<u64>(), any::<u64>()).prop_map(|(link, cpu_us, peak)| {
             Report::Heartbeat { link_bytes_per_s: link, cpu_us, peak_memory_bytes: peak }
         }),
+        (recall(), blob()).prop_map(|(recall, piece)| Report::Recalled(recall, piece)),
         select(vec![Report::Prefetched, Report::Draining, Report::Pong]),
     ]);
 }

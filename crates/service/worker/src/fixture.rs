@@ -123,6 +123,13 @@ impl<L: Logic> Harness<L> {
             match action {
                 Action::Report(report) => self.reports.push(report),
                 Action::Fetch { item, source } => self.fetches.push_back((item, source)),
+                Action::HandBack(recall) => {
+                    let slice = self.disk.get(&Item::Slice(recall.run, recall.slice));
+                    self.reports.push(Report::Recalled(
+                        recall,
+                        recall.read(slice.map(std::io::Cursor::new)),
+                    ));
+                }
                 Action::Delete(item) => drop(self.disk.remove(&item)),
                 Action::Compute(task) => {
                     let is_heavy = |it: &Task| it.request().query.has_msm();

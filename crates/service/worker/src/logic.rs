@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use shardproof_circuit::Digest;
-use shardproof_protocol::{Hello, Id, Order, Report, Source};
+use shardproof_protocol::{Hello, Id, Order, Recall, Report, Source};
 use shardproof_prover::Input;
 
 use crate::{Calculated, Calculation, Computed, Task};
@@ -64,6 +64,8 @@ pub enum Action {
         /// Where it comes from.
         source: Source,
     },
+    /// Read this piece from the disk, and send it in a [`Report::Recalled`].
+    HandBack(Recall),
     /// Remove an input from the disk.
     Delete(Item),
     /// Run on all cores. There is at most one with an MSM at a time, and one without.

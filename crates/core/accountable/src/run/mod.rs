@@ -217,6 +217,11 @@ impl Run {
         self.blame.is_some()
     }
 
+    /// The chunks that have failed a check, and whose replay blame has yet to begin.
+    pub fn suspects(&self) -> Vec<u32> {
+        self.blame.iter().flat_map(Blame::suspects).copied().collect()
+    }
+
     /// Workers whose replies it will not take: convicts, and those whose reply is being replayed.
     pub fn set_aside(&self) -> &BTreeSet<Address> {
         &self.set_aside

@@ -179,6 +179,7 @@ impl Fleet {
             }
             Report::Cached { gained, lost } => scheduler.cache_changed(worker, &gained, &lost),
             Report::Prefetched => scheduler.prefetched(worker),
+            Report::Recalled(recall, piece) => proving.recalled(worker, recall, piece),
             Report::Pong => scheduler.pong(worker),
             Report::Heartbeat { link_bytes_per_s, cpu_us, peak_memory_bytes } => {
                 scheduler.heartbeat(worker, link_bytes_per_s, Usage { cpu_us, peak_memory_bytes })
@@ -226,8 +227,9 @@ impl Fleet {
                     self.order(worker, Order::Cancel { request });
                 }
                 Command::Release { worker, run } => {
-                    let release = |&session| Event::LaterOrder(session, Order::Release { run });
-                    self.events.extend(self.sessions.get(&worker).map(release));
+                    if !proving.withholds_release(worker, run) {
+                        self.release(worker, run);
+                    }
                 }
                 Command::Prefetch { worker, keys } => {
                     let sources =
@@ -306,7 +308,12 @@ impl Fleet {
         overview.slice_bytes = traffic.slice_bytes;
     }
 
-    fn order(&mut self, worker: Address, order: Order) {
+    pub(crate) fn release(&mut self, worker: Address, run: Id) {
+        let release = |&session| Event::LaterOrder(session, Order::Release { run });
+        self.events.extend(self.sessions.get(&worker).map(release));
+    }
+
+    pub(crate) fn order(&mut self, worker: Address, order: Order) {
         self.events.extend(self.sessions.get(&worker).map(|&session| Event::Order(session, order)));
     }
 }

@@ -88,7 +88,10 @@ impl Proving {
         let failures = self.failures();
         let audited = self.journals.iter().filter(move |&(&run, _)| {
             !self.is_done_with_its_witness(run)
-                && (self.needs_audit(run) || self.has_tasks(run) || self.follows(run, &failures))
+                && (self.needs_audit(run)
+                    || self.has_tasks(run)
+                    || self.awaits_spares(run)
+                    || self.follows(run, &failures))
         });
         audited.map(|(_, journal)| journal.record.inputs.upload).chain(self.doubted_uploads())
     }

@@ -86,8 +86,13 @@ impl Proving {
         }
     }
 
-    /// Whether the run has a task that its audit and its receipt must wait for.
+    /// Whether the run's audit and its receipt must wait.
     pub(super) fn awaits_tasks(&self, run: Id) -> bool {
+        self.awaits_work(run) || self.awaits_spares(run)
+    }
+
+    /// Whether it has a task that those must wait for.
+    pub(super) fn awaits_work(&self, run: Id) -> bool {
         let is_excused = |task| self.overdue.contains(&run) && self.key_waits.contains_key(task);
         self.tasks.iter().any(|(task, (of, _))| *of == run && !is_excused(task))
             || self.has_false_lot(run)

@@ -77,6 +77,12 @@ impl Proving {
         }
     }
 
+    /// Their slices may have spares by now.
+    pub(super) fn retry_sliceless_doubts(&mut self, run: Id) {
+        let doubts = self.sliceless_doubts.remove(&run).into_iter().flatten();
+        doubts.for_each(|Doubt { key, record }| self.take_over_doubt(key, record));
+    }
+
     pub(super) fn sliceless_doubts_of(&self, run: Id) -> Vec<DoubtRecord> {
         self.sliceless_doubts.get(&run).into_iter().flatten().map(|it| it.record.clone()).collect()
     }

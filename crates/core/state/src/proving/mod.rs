@@ -25,7 +25,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha12Rng;
 use shardproof_accountable::{self as accountable, Durable};
 use shardproof_circuit::Digest;
-use shardproof_protocol::{Address, Id, api::Overview};
+use shardproof_protocol::{Address, Id, Recall, api::Overview};
 use shardproof_prover::Grouping;
 use shardproof_writes::{MAX_WRITES, Write};
 
@@ -37,7 +37,7 @@ pub use self::{
 };
 use self::{
     audits::Audits, damaged_keys::KeyWait, doubts::Doubt, lost_slices::SliceWait, receipts::Feed,
-    runs::Live,
+    runs::Live, spares::Spares,
 };
 use crate::{
     instruments::Instruments,
@@ -102,6 +102,10 @@ pub enum Event {
     Lied { run: Id, worker: Address, request: Digest },
     /// Its record has been committed.
     Convicted(VerdictRecord),
+    /// The worker is to hand back a piece of a lost slice.
+    Recall(Address, Recall),
+    /// The worker may now forget the run.
+    Release(Address, Id),
 }
 
 /// A run's next move, which must wait for what has been committed so far.
@@ -146,6 +150,7 @@ pub struct Proving {
     slice_waits: BTreeMap<Id, SliceWait>,
     /// For each cut with a damaged key, the suspects whose trials wait for it.
     benched: BTreeMap<Digest, BTreeSet<Address>>,
+    spares: Spares,
     feed: Feed,
     failed_attempts: u64,
     /// Each task that is not over, with its run and the worker whom it probably convicts.
@@ -195,6 +200,7 @@ impl Proving {
             acceptances: VecDeque::new(),
             audits: Audits::new(unsolved),
             feed: Feed::new(history, fork, feed, receipts),
+            spares: Spares::default(),
             failed_attempts: 0,
             tasks: BTreeMap::new(),
             tasks_so_far: 0,
@@ -266,7 +272,12 @@ impl Proving {
                 tracing::warn!(run = %id, "a task will be tried again: {error}");
                 return self.stall(task, TASK_RETRY_DELAY);
             }
-            (Ok(Done::KeyMended | Done::SparesMade), _) => {}
+            (Ok(Done::KeyMended), _) => {}
+            (Ok(Done::SparesMade(lost)), _) => self.spares_made(id, lost),
+            (Err(error), Work::MakeSpares(_) | Work::KeepSpare(..)) => {
+                tracing::error!(run = %id, "a chunk in doubt gets no spare copy of its slices: {error}");
+                self.spares_made(id, Vec::new());
+            }
             (Err(error @ Setback::LostKey(key, _)), _) => return self.lacks_key(task, key, error),
             // Without its audit the receipt would pay a liar, or leave honest workers unpaid.
             (Err(error), Work::Audit(audit)) => {
@@ -274,6 +285,7 @@ impl Proving {
                 self.audits.end(audit);
             }
             (Err(error @ Setback::Lost(_)), _) => {
+                self.put_off_trials(&task);
                 self.leave_doubt_to_audit(&task);
                 self.fail_unless_spared(&task, error);
             }
@@ -286,7 +298,7 @@ impl Proving {
     fn fail_unless_spared(&mut self, task: &Task, error: Setback) {
         let is_spared = match &task.work {
             Work::Compute(it) => it.computation.is_only_for_evidence(),
-            work => matches!(work, Work::AwaitKey(_) | Work::Judge(_) | Work::MakeSpares(_)),
+            work => matches!(work, Work::AwaitKey(_) | Work::Judge(_)),
         };
         match is_spared {
             true => {
@@ -323,6 +335,7 @@ impl Proving {
     pub(crate) fn tick(&mut self) {
         self.start_audit();
         self.release_suspects();
+        self.review_spares();
         while let Some((_, task, is_later)) = self.stalled.pop_front_if(|it| it.0 <= self.now) {
             if let Work::Account(_) = task.work {
                 self.retire(task.number);

@@ -60,7 +60,7 @@ pub struct Live {
     last: Option<Saved>,
     pub proved: Option<Proved>,
     /// Whether its job has moved on, and only blame is left.
-    is_over: bool,
+    pub is_over: bool,
     blaming_since: Option<Time>,
     longest_blame: Time,
 }
@@ -127,6 +127,7 @@ impl Proving {
     pub fn end(&mut self, id: Id) -> Vec<Write> {
         let last = self.runs.get_mut(&id).and_then(|live| live.last.take());
         self.remember_journal(id);
+        self.remember_signers(id);
         self.release(id);
         let Some(Journal { record, entries }) = self.journals.get_mut(&id) else {
             return Vec::new();

@@ -45,7 +45,9 @@ pub enum Work {
     /// Store the body of a journal's record.
     Put(String, Bytes),
     /// Store a second copy of each of these chunks' slices.
-    MakeSpares(Vec<Vec<(InputKind, Source)>>),
+    MakeSpares(Vec<Slices>),
+    /// Store such a copy that a worker has handed back.
+    KeepSpare(String, Bytes),
     /// Store a proof.
     Prove(RunSpec, Arc<Assignment>, Box<VerifiedProof>),
     /// Sample the answers that no proof vouches for.
@@ -65,12 +67,20 @@ pub enum Done {
     Filed(Vec<Conviction>),
     Judged(Vec<Conviction>),
     Put,
-    SparesMade,
+    /// With those that could not be read.
+    SparesMade(Vec<Slices>),
     Proved(Proved),
     Audited(Audited),
     KeyMended,
     Drafted(Box<Receipt>),
     Signed(Vec<Issued>),
+}
+
+/// Where one chunk's slices are stored.
+#[derive(Clone)]
+pub struct Slices {
+    pub chunk: u32,
+    pub sources: Vec<(InputKind, Source)>,
 }
 
 /// What a run is taken up from.

@@ -113,9 +113,11 @@ impl Grants {
                     .retain(|(_, of), entry| *of != Some(*run) && named - entry.named < GRANT_LIFE);
                 Vec::new()
             }
-            Order::Cancel { .. } | Order::Dismiss { .. } | Order::Move { .. } | Order::Ping => {
-                Vec::new()
-            }
+            Order::Cancel { .. }
+            | Order::Dismiss { .. }
+            | Order::Move { .. }
+            | Order::Recall(_)
+            | Order::Ping => Vec::new(),
         }
     }
 }

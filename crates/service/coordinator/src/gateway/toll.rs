@@ -52,6 +52,7 @@ impl Toll {
             Order::Calculate(it) => (it.sources.len() as u64, MAX_REPORT_BYTES as u64),
             Order::Assign { sources, .. } => (sources.len() as u64, MAX_REPORT_BYTES as u64),
             Order::Prefetch { sources } => (sources.len() as u64, 0),
+            Order::Recall(_) => (0, MAX_REPORT_BYTES as u64),
             Order::Ping => (0, 0),
             Order::Cancel { .. }
             | Order::Release { .. }

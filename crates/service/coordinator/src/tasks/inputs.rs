@@ -1,13 +1,13 @@
 //! Reading a chunk's inputs for a replay, and keeping a spare copy of its slices for a later one.
 
 use bytes::Bytes;
-use futures::future::{try_join, try_join_all};
+use futures::future::{ready, try_join, try_join_all};
 use futures::{StreamExt, stream};
 use shardproof_protocol::Source;
 use shardproof_prover::InputKind;
 use shardproof_store::part_key;
 
-use crate::{Workshop, keys, setback::Setback};
+use crate::{Workshop, keys, proving::tasks::Slices, setback::Setback};
 
 const COPIES_AT_ONCE: usize = 4;
 
@@ -20,20 +20,28 @@ pub(super) async fn fetch(shop: &Workshop, sources: &Sources) -> Result<Vec<Byte
     Ok([keys, slices].concat())
 }
 
-/// A copy that fails is not tried again, or a full bucket would keep the run's witness for good.
-pub(super) async fn make_spares(shop: &Workshop, chunks: &[Vec<(InputKind, Source)>]) {
-    let copies = stream::iter(chunks).for_each_concurrent(COPIES_AT_ONCE, |slices| async move {
-        if let Err(error) = make_spare(shop, slices).await {
-            tracing::warn!("a chunk in doubt gets no spare copy of its slices: {error}");
-        }
+/// Returns those that it could not read.
+pub(super) async fn make_spares(shop: &Workshop, chunks: &[Slices]) -> Vec<Slices> {
+    let copies = chunks.iter().map(async |slices| {
+        let error = make_spare(shop, &slices.sources).await.err()?;
+        tracing::warn!("the slices of a chunk in doubt cannot be read: {error}");
+        Some(slices.clone())
     });
-    copies.await
+    stream::iter(Vec::from_iter(copies)).buffered(COPIES_AT_ONCE).filter_map(ready).collect().await
 }
 
 async fn make_spare(shop: &Workshop, slices: &Sources) -> Result<(), Setback> {
     let _memory = shop.memory.take(slices.iter().map(|(_, slice)| 2 * slice.bytes).sum()).await;
     let bytes = read(shop, slices).await?.concat();
-    Ok(shop.blobs.put(&keys::spare(slices), bytes.into()).await?)
+    keep_spare(shop, &keys::spare(slices), bytes.into()).await;
+    Ok(())
+}
+
+/// A write that fails is not tried again, or a full bucket would keep the run's witness for good.
+pub(super) async fn keep_spare(shop: &Workshop, key: &str, bytes: Bytes) {
+    if let Err(error) = shop.blobs.put(key, bytes).await {
+        tracing::warn!("a chunk in doubt gets no spare copy of its slices: {error}");
+    }
 }
 
 async fn read_either(shop: &Workshop, slices: &Sources) -> Result<Vec<Bytes>, Setback> {

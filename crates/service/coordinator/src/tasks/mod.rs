@@ -12,7 +12,7 @@ use futures::FutureExt;
 use shardproof_accountable::{Evidence, Outcome, Run, Verdict};
 use shardproof_verifier::parse_public;
 
-use self::inputs::{fetch, make_spares};
+use self::inputs::{fetch, keep_spare, make_spares};
 use crate::{
     Workshop, evidence, keys,
     panics::Panic,
@@ -40,7 +40,11 @@ async fn perform(task: &Work, shop: &Workshop) -> Result<Done, Setback> {
         Work::File(lies, _) => Done::Filed(file(shop, lies).await?),
         Work::Judge(doubt) => Done::Judged(doubt::judge(shop, doubt).await?),
         Work::Put(key, bytes) => shop.blobs.put(key, bytes.clone()).await.map(|()| Done::Put)?,
-        Work::MakeSpares(chunks) => make_spares(shop, chunks).map(|()| Done::SparesMade).await,
+        Work::MakeSpares(chunks) => Done::SparesMade(make_spares(shop, chunks).await),
+        Work::KeepSpare(key, bytes) => {
+            keep_spare(shop, key, bytes.clone()).await;
+            Done::SparesMade(Vec::new())
+        }
         Work::Prove(spec, assignment, proof) => {
             Done::Proved(save_proof(shop, spec, &assignment.public, proof).await?)
         }

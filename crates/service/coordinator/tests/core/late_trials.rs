@@ -1,5 +1,6 @@
 //! A lie is judged, and work is paid, though the leader changes or a blob is damaged first.
 
+use bytes::Bytes;
 use shardproof_accountable::Rivals;
 use shardproof_circuit::{Digest, generate::Kind};
 use shardproof_coordinator::{
@@ -13,7 +14,7 @@ use shardproof_coordinator::{
     time::{MILLISECOND, SECOND},
 };
 use shardproof_protocol::{
-    Address, Identity, Reply, Request, SignedReceipt,
+    Address, Identity, Order, Recall, Reply, Request, SignedReceipt,
     api::{ApiError, Credit, ErrorCode, Receipt},
 };
 use shardproof_prover::fixture::Fixture;
@@ -702,13 +703,107 @@ async fn a_liar_in_a_proved_run_is_convicted_though_its_slice_is_damaged() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
 async fn so_is_one_whose_slice_was_destroyed_before_it_lied() {
-    let service = Service::start(0).await;
+    for has_new_leader in [false, true] {
+        let mut service = Service::start(0).await;
+        service.hands_back = |_, piece| Some(piece);
+        service.damage_slice(0).await;
+        let mut service = proved_before_its_junk_is_tried(service).await;
+        assert!(service.has_released_all());
+        if has_new_leader {
+            service.change_leader();
+        }
+        assert_eq!(convicts_within_a_week(&mut service).await, 1);
+        assert!(service.keeps_nothing() && service.core.keep().uploads.is_empty());
+    }
+}
+
+impl Service {
+    fn has_released_all(&self) -> bool {
+        self.held
+            .iter()
+            .all(|&(worker, run, _)| self.told.contains(&(worker, Order::Release { run })))
+    }
+
+    /// The job has failed, and its witness is never sent again.
+    async fn skip_and_wait(&mut self) {
+        self.core.ledger(|l| l.skip("tenant", 0)).unwrap();
+        self.run(30 * SECOND, truth).await;
+    }
+}
+
+/// Blame tries only four chunks at once, and the job fails at the first.
+#[tokio::test]
+async fn so_are_all_the_liars_of_a_run_that_fails_for_its_destroyed_witness() {
+    let mut service = Service::start(8).await;
+    service.hands_back = |_, piece| Some(piece);
+    service.damage_blobs(keys::UPLOADS).await;
+    service.run(2 * SECOND, |worker, it| first_lies(worker / 6, it)).await;
+    service.skip_and_wait().await;
+    assert_eq!(service.faulty(), 6);
+    for honest in 6..8 {
+        assert!(!service.kinds_of_credit(0, honest).await.contains(&Credit::Forfeited));
+    }
+    assert!(service.has_released_all() && service.core.keep().uploads.is_empty());
+}
+
+/// Workers 0 to 3 have all fetched the first slice, and worker 1 then signs junk.
+async fn with_junk_about_a_destroyed_slice(hands_back: fn(u8, Bytes) -> Option<Bytes>) -> Service {
+    let mut service = before_the_opening(Service::start(4).await).await;
+    let run = service.held.first().unwrap().1;
+    service.held.extend((0..4).map(|worker| (worker, run, 0)));
+    service.hands_back = hands_back;
     service.damage_slice(0).await;
-    let convicts =
-        convicts_within_a_week(&mut proved_before_its_junk_is_tried(service).await).await;
-    assert!(convicts == 1, "known issue: only workers had the slice when the doubt arose");
+    let barrier = service.core.proving(|it| it.request(run, 0).3);
+    service.sign_junk_at(barrier, 0, false);
+    service.run(SECOND, |_, _| Vec::new()).await;
+    service.skip_and_wait().await;
+    assert!(service.has_released_all() && service.receipts() == 1);
+    service
+}
+
+#[tokio::test]
+async fn one_true_copy_is_enough_whatever_the_other_workers_hand_back() {
+    fn only<const HONEST: u8>(worker: u8, piece: Bytes) -> Option<Bytes> {
+        match worker ^ HONEST {
+            0 => Some(piece),
+            1 => Some(vec![0; piece.len()].into()),
+            2 => Some(piece.slice(1..)),
+            _ => None,
+        }
+    }
+    let mut recalls = Vec::new();
+    for hands_back in [only::<0>, only::<1>, only::<2>, only::<3>] {
+        let mut service = with_junk_about_a_destroyed_slice(hands_back).await;
+        recalls.push(service.told.iter().filter(|it| matches!(it.1, Order::Recall(_))).count());
+        for worker in 0..4 {
+            let due = if worker == 1 { Credit::Forfeited } else { Credit::Used };
+            assert_eq!(service.kinds_of_credit(0, worker).await, [due]);
+        }
+        assert!(service.faulty() == 1 && service.keeps_nothing());
+    }
+    recalls.sort_unstable();
+    assert_eq!(recalls, [1, 2, 3, 4]);
+}
+
+#[tokio::test]
+async fn a_long_slice_is_handed_back_in_pieces() {
+    let cut = Fixture::generated(Kind::Random, 1 << 16, 0, 15);
+    let chunk = cut.slices.iter().position(|it| it.len() > Recall::PIECE_BYTES).unwrap();
+    let mut service = Service::with_cut(1, cut).await;
+    service.hands_back = |_, piece| Some(piece);
+    service.damage_slice(chunk).await;
+    service.run(100 * MILLISECOND, |_, _| Vec::new()).await;
+    service.sign_junk_at(0, chunk as u32, false);
+    service.run(SECOND, |_, _| Vec::new()).await;
+    assert_eq!(service.faulty(), 1);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn a_liar_is_convicted_though_no_worker_hands_its_destroyed_slice_back() {
+    let convicts = with_junk_about_a_destroyed_slice(|_, _| None).await.faulty();
+    assert!(convicts == 1, "known issue: evidence holds the slice, and nobody will show it");
 }
 
 /// Worker 0 gives false wires for every chunk, and so hides worker 1's false opening of the last.

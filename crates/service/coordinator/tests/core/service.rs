@@ -47,6 +47,8 @@ pub struct Service {
     /// The chunks that each worker has state for.
     pub held: BTreeSet<(u8, Id, u32)>,
     pub told: Vec<(u8, Order)>,
+    /// What a worker sends when this piece is recalled, if anything. At first none has kept a slice.
+    pub hands_back: fn(u8, Bytes) -> Option<Bytes>,
 }
 
 pub fn truth(_: u8, request: &Request) -> Vec<u32> {
@@ -76,6 +78,7 @@ impl Service {
             asked: Vec::new(),
             held: BTreeSet::new(),
             told: Vec::new(),
+            hands_back: |_, _| Some(Bytes::new()),
         };
         (0..workers).for_each(|worker| service.join(worker));
         service.run(SECOND, truth).await;
@@ -163,6 +166,18 @@ impl Service {
 
     fn obey(&mut self, session: SessionId, order: Order, script: Script) {
         let worker = self.sessions[&session];
+        if let Order::Recall(recall) = order {
+            let is_released = self.told.contains(&(worker, Order::Release { run: recall.run }));
+            let slice = (0..).zip(&self.cut.slices).find(|(chunk, slice)| {
+                self.held.contains(&(worker, recall.run, *chunk))
+                    && Digest::of(slice) == recall.slice
+            });
+            let piece =
+                recall.read(slice.filter(|_| !is_released).map(|it| std::io::Cursor::new(it.1)));
+            if let Some(piece) = (self.hands_back)(worker, piece) {
+                self.core.report(session, Report::Recalled(recall, piece));
+            }
+        }
         let Order::Assign { request, .. } = order else { return self.told.push((worker, order)) };
         self.asked.push((worker, request.query.name(), request.place.chunk));
         self.held.insert((worker, request.job.run, request.place.chunk));

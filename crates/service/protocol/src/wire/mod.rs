@@ -105,3 +105,4 @@ fn out_of_turn() -> Status {
 }
 
 const _: () = assert!(crate::Commission::MAX_ANSWER_BYTES + (1 << 10) <= MAX_REPORT_BYTES);
+const _: () = assert!(crate::Recall::PIECE_BYTES + (1 << 10) <= MAX_REPORT_BYTES);

@@ -4,7 +4,7 @@ use tonic::Status;
 
 use super::pb::{self, to_worker::Kind};
 use super::{array, digest, out_of_turn};
-use crate::{Commission, Id, Lot, Order, Request, Source, WORKER_PROTOCOL};
+use crate::{Commission, Id, Lot, Order, Recall, Request, Source, WORKER_PROTOCOL};
 
 impl pb::ToWorker {
     /// The first message of a session.
@@ -50,6 +50,7 @@ impl pb::ToWorker {
                 sources: sources.into_iter().map(source).collect::<Result<_, _>>()?,
             },
             Kind::Release(run) => Order::Release { run: Id(array(run)?) },
+            Kind::Recall(recall) => Order::Recall(recall.try_into()?),
             Kind::Dismiss(reason) => Order::Dismiss { reason },
             Kind::MoveTo(cell) => Order::Move { cell },
             Kind::Ping(_) => Order::Ping,
@@ -102,11 +103,26 @@ impl From<Order> for pb::ToWorker {
                 sources: sources.into_iter().map(Into::into).collect(),
             }),
             Order::Release { run } => Kind::Release(run.0.into()),
+            Order::Recall(recall) => Kind::Recall(recall.into()),
             Order::Dismiss { reason } => Kind::Dismiss(reason),
             Order::Move { cell } => Kind::MoveTo(cell),
             Order::Ping => Kind::Ping(pb::Nothing {}),
         };
         Self { kind: Some(kind), mark: None }
+    }
+}
+
+impl From<Recall> for pb::Recall {
+    fn from(Recall { run, slice, offset }: Recall) -> Self {
+        Self { run: run.0.into(), slice: slice.0.into(), offset }
+    }
+}
+
+impl TryFrom<pb::Recall> for Recall {
+    type Error = Status;
+
+    fn try_from(pb::Recall { run, slice, offset }: pb::Recall) -> Result<Self, Status> {
+        Ok(Self { run: Id(array(run)?), slice: digest(slice)?, offset })
     }
 }
 

@@ -46,6 +46,9 @@ impl pb::FromWorker {
             Kind::Cached(pb::Cached { gained, lost }) => {
                 Report::Cached { gained: read_digests(gained)?, lost: read_digests(lost)? }
             }
+            Kind::Recalled(pb::Recalled { recall, piece }) => {
+                Report::Recalled(recall.ok_or_else(out_of_turn)?.try_into()?, piece.into())
+            }
             Kind::Prefetched(_) => Report::Prefetched,
             Kind::Heartbeat(pb::Heartbeat { link_bytes_per_s, cpu_us, peak_memory_bytes }) => {
                 Report::Heartbeat { link_bytes_per_s, cpu_us, peak_memory_bytes }
@@ -93,6 +96,9 @@ impl From<Report> for pb::FromWorker {
                 gained: write_digests(gained),
                 lost: write_digests(lost),
             }),
+            Report::Recalled(recall, piece) => {
+                Kind::Recalled(pb::Recalled { recall: Some(recall.into()), piece: piece.into() })
+            }
             Report::Prefetched => Kind::Prefetched(pb::Nothing {}),
             Report::Heartbeat { link_bytes_per_s, cpu_us, peak_memory_bytes } => {
                 Kind::Heartbeat(pb::Heartbeat { link_bytes_per_s, cpu_us, peak_memory_bytes })

@@ -251,7 +251,7 @@ impl Rogue {
                 let sits = self.script.standing().contains(&Behaviour::SitOnLots);
                 return !sits || commission.lot.witnesses == 0;
             }
-            Order::Prefetch { .. } | Order::Move { .. } | Order::Ping => {}
+            Order::Prefetch { .. } | Order::Move { .. } | Order::Recall(_) | Order::Ping => {}
         }
         true
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use shardproof_lab::stores::Stores;
-use shardproof_protocol::{Dropped, Hello, Order, Report};
+use shardproof_protocol::{Dropped, Hello, Order, Recall, Report};
 use shardproof_store::Blobs;
 use shardproof_worker::fixture::{RUN, digests};
 use shardproof_worker::{Action, Core, Departure, Event, Logic};
@@ -29,6 +29,24 @@ async fn a_worker_drains_and_comes_back_with_its_identity_and_its_keys() {
         let second = joins.recv().await.unwrap();
         assert_eq!((second.worker, second.hello.keys.len()), (first.worker, 2));
         assert_eq!(site.dir.path().join("worker/slices").read_dir().unwrap().count(), 0);
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_worker_hands_a_slice_back_until_its_run_is_released() {
+    patiently(async {
+        let site = Site::new();
+        let coordinator = Coordinator::start(site.open_admission()).await;
+        let (mut joins, _worker) = (coordinator.lead(1), site.worker(&[&coordinator]));
+        let mut session = joins.recv().await.unwrap();
+        session.expect_truth(&wires(0)).await;
+        let recall = Recall { run: RUN, slice: digests(&wires(0))[2], offset: 3 };
+        for piece in [STORE.0[&recall.slice].slice(3..), Default::default()] {
+            session.orders.send(Order::Recall(recall)).await.unwrap();
+            assert_eq!(session.report().await, Some(Report::Recalled(recall, piece)));
+            session.orders.send(Order::Release { run: RUN }).await.unwrap();
+        }
     })
     .await;
 }
