@@ -49,7 +49,7 @@ struct Report {
 }
 
 pub fn run(Args { out, seen_marks, store }: Args, output: Output) -> Result<Outcome> {
-    let stores = store.for_maintenance()?;
+    let stores = store.existing()?;
     let seen = seen_marks_file(seen_marks, &stores.dir);
     let (key, _) = receipt_key_file(None, &stores.dir, false);
     // A folder that is there already, such as a disk's mount point, may stay open to all.
@@ -104,7 +104,8 @@ async fn copy(cell: &Cell, out: &Path) -> Result<Unfinished> {
     let (metadata, blobs) = cell.stores.open().await.context("cannot open the stores")?;
     let out = folder_of(out, cell.number);
     private_folder(&out).with_context(|| format!("cannot make {}", out.display()))?;
-    back_up(&*metadata, &blobs, &cell.seen, &Blobs::in_folder(out)?).await
+    let copied = back_up(&*metadata, &blobs, &cell.seen, &Blobs::in_folder(out)?).await;
+    copied.with_context(|| format!("cannot copy the stores at {}", cell.stores.bucket_address()))
 }
 
 pub(super) fn lacking_lines(keys: &BTreeSet<String>) -> impl Iterator<Item = String> {

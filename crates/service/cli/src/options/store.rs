@@ -2,7 +2,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
-use shardproof_store::{Secret, StoreConfig};
+use shardproof_store::{CELLS, Secret, StoreConfig};
 
 #[derive(clap::Args)]
 pub struct StoreOptions {
@@ -63,6 +63,18 @@ impl StoreOptions {
             );
         }
         Ok(self.into())
+    }
+
+    /// The same for stores that must be there, since opening the embedded ones would create them.
+    pub fn existing(self) -> Result<StoreConfig> {
+        let is_embedded = self.etcd.is_empty() && self.s3.is_empty();
+        let has = |name: &&str| !matches!(self.dir.join(name).try_exists(), Ok(false));
+        ensure!(
+            !is_embedded || ["blobs", "metadata.redb", "metadata.copy.redb", CELLS].iter().any(has),
+            "{} holds no stores. Give the coordinator's own --dir, or its --etcd and --s3",
+            self.dir.display()
+        );
+        self.for_maintenance()
     }
 }
 

@@ -110,3 +110,21 @@ async fn a_market_is_told_of_a_fork_and_pays_every_run_once() {
     }
     tally(1, "next.json --from 0");
 }
+
+#[test]
+fn a_backup_of_the_wrong_folder_names_it_and_creates_nothing() {
+    let folder = crate::common::Folder::new();
+    std::fs::create_dir(folder.path("empty")).unwrap();
+    for dir in ["empty", "absent"] {
+        let mut backup = std::process::Command::new(env!("CARGO_BIN_EXE_shardproof"));
+        backup.args(["backup", "--out", "out", "--dir", dir]).current_dir(&folder.0);
+        let output = backup.output().unwrap();
+        let said = String::from_utf8_lossy(&output.stderr);
+        assert!(
+            output.status.code() == Some(2) && said.contains(&format!("{dir} holds no stores")),
+            "{said}"
+        );
+    }
+    let count = |name| std::fs::read_dir(folder.path(name)).unwrap().count();
+    assert!(count("empty") == 0 && !folder.path("absent").exists() && !folder.path("out").exists());
+}
