@@ -1,7 +1,7 @@
 //! One coordinator as a candidate in every cell.
 //!
 //! A cell is a whole deployment, with its own election, records, marks and feeds, and a [`Node`] in
-//! each coordinator. Cells never call each other. Each leader posts [notices](board) in its own
+//! each coordinator. Cells never call each other. Each leader posts notices (`board`) in its own
 //! metadata store, and acts on those of the others. So a cell needs no other to have a leader.
 
 mod board;

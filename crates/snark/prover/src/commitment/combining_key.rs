@@ -44,7 +44,7 @@ impl CombiningKey {
         Place { log_rows, log_chunk: self.log_chunk, chunk, stack: self.stack }
     }
 
-    /// How much [`Self::write`] appends.
+    /// How much `write` appends.
     pub fn bytes(&self) -> usize {
         G1_BYTES * self.points.len()
     }
