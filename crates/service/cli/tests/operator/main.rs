@@ -13,3 +13,4 @@ mod metrics;
 mod receipts;
 mod restore;
 mod rig;
+mod stored;
