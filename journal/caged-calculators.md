@@ -25,8 +25,15 @@ For one witness of ten `payments`, which has 9 MB of machine code and gives 20 M
 
 So starting takes about 4% of such a lot, and all the system's time 12 to 20%, some of which the old way took too. The worker's end of the pipes was not measured. Each witness was the same bytes as circom's own.
 
+## The leader
+
+The leader calculated in the process that has the stores' credentials and signs receipts. By reading, we found no calculator that stalls it: loops end with their fuel, calls back into the module nest at most 600 deep, and their threads are the tenant's own, at a low priority.
+Two things could still end it, and we provoked neither. Any crash of Wasmtime would, and again in each next leader when the client repeats its call. And a calculator may touch 4 GiB, so on a small machine the kernel would kill the leader.
+
+So the leader uses the cage too, with a child for each thread of a batch. The child now reports why an input fails, and its CPU time. It streams each witness, so only the parent holds one.
+It dies with its parent, and is the kernel's first choice when memory runs out. A child that dies gives `unavailable`, and fails no job.
+
 ## What is left
 
 - Without Linux there is the child, and no filter.
 - The compiler's child runs none of the tenant's code, and has only limits on memory and time.
-- The leader still calculates in its own process.

@@ -67,7 +67,6 @@ So replies now wait up to 100 ms for others, and eight witnesses share a vector.
 
 ## What is left
 
-- The leader trusts Wasmtime's sandbox with its keys. Only workers have [a second wall](caged-calculators.md).
 - A span's receipt pays for no lots, so [the leader calculates](bugs/lots-go-unpaid.md) the batches of `span --only`.
 - The wanted cores count no lots, and a fleet with no idle time sends them back to the leader.
 - The simulator's tenants send no inputs. The lots' state machine has tests of its own in virtual time.

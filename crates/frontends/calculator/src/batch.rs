@@ -73,8 +73,8 @@ impl Calculator {
         wanted: &Wanted,
         progress: impl Fn() + Sync,
     ) -> Result<Vec<Witness>, Error> {
-        side_by_side(inputs, threads, wanted, progress, |number, input| {
-            self.one(number, input, wanted)
+        side_by_side(inputs, threads, wanted, progress, || {
+            |number, input: &Input| self.one(number, input, wanted)
         })
     }
 
@@ -84,10 +84,20 @@ impl Calculator {
         input: &Input,
         wanted: &Wanted,
     ) -> Result<Witness, Error> {
+        self.run(number, wanted, |instance, len| instance.calculate(input, len))
+    }
+
+    /// `work` gets a new instance, and the number of values in a witness.
+    pub(crate) fn run<T>(
+        &self,
+        number: usize,
+        wanted: &Wanted,
+        work: impl FnOnce(Instance, u32) -> wasmtime::Result<T>,
+    ) -> Result<T, Error> {
         // It has started once before, so it is the machine's fault if it does not now.
         let instance = Instance::new(self, self.fuel(), wanted.clone())
             .map_err(|error| Error::Interrupted(format!("{error:#}")))?;
-        instance.calculate(input, self.witness_len).map_err(|error| {
+        work(instance, self.witness_len).map_err(|error| {
             let reason = match error.downcast_ref() {
                 Some(Trap::Interrupt) => return unwanted(),
                 Some(Trap::OutOfFuel) => {
@@ -101,15 +111,17 @@ impl Calculator {
     }
 }
 
-pub(crate) fn side_by_side(
+/// Each thread calls `hand` once, for what calculates its inputs.
+pub(crate) fn side_by_side<H: FnMut(usize, &Input) -> Result<Witness, Error>>(
     inputs: &[Input],
     threads: usize,
     wanted: &Wanted,
     progress: impl Fn() + Sync,
-    one: impl Fn(usize, &Input) -> Result<Witness, Error> + Sync,
+    hand: impl Fn() -> H + Sync,
 ) -> Result<Vec<Witness>, Error> {
     let (next, results) = (AtomicUsize::new(0), vec![OnceLock::new(); inputs.len()]);
     let work = || {
+        let mut one = hand();
         while let number = next.fetch_add(1, Relaxed)
             && let Some(input) = inputs.get(number)
         {

@@ -1,61 +1,116 @@
-//! Calculating in a child process, for a worker, whose own process has its signing key.
+//! Calculating in a child process, for a worker or a coordinator, whose own process has its keys.
 //!
 //! Wasmtime is the first wall, and this is the second. The child has no environment, and on Linux it
 //! can open no file or socket, and reach no other process. `journal/caged-calculators.md` has its cost.
 
-use std::io::{self, Read, Write};
-use std::process::{ChildStdout, ExitCode};
-use std::sync::Arc;
+mod frames;
 
+use std::io::{self, BufWriter, Write};
+use std::process::{Child, ChildStdin, ChildStdout, ExitCode};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::{sync::Arc, time::Duration};
+
+use rustix::time::{ClockId, clock_gettime};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use shardproof_circuit::Witness;
 
+use self::frames::Frames;
+use crate::batch::side_by_side;
 use crate::compiler::{self, MachineCode};
-use crate::{Bounds, Error, Input, Interest, Wanted, instance::Instance};
+use crate::{Bounds, Error, Input, Interest, Wanted, module::check_len};
 
 pub(crate) const ARGUMENT: &str = "run-calculator";
+/// Of what the child says beside a witness.
+const MAX_REPORT_BYTES: usize = 1 << 20;
+/// What a pipe holds.
+const PIECE_BYTES: usize = 64 << 10;
 
 /// A compiled calculator of which this process runs nothing. Clones share it.
 #[derive(Clone)]
 pub struct Caged {
     code: Arc<MachineCode>,
+    sizes: Sizes,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Sizes {
     witness_len: u32,
-    calculating_bytes: u64,
+    memory_bytes: u64,
+}
+
+/// A child that has loaded a calculator. It is killed when this is dropped, or its thread ends.
+struct Cage {
+    child: Child,
+    pipes: (ChildStdin, ChildStdout),
 }
 
 impl Caged {
-    /// Like [`Calculator::compile_in_child`](crate::Calculator::compile_in_child), on one thread.
-    pub fn compile(wasm: &[u8], wanted: &Wanted, bounds: Bounds) -> Result<Option<Self>, Error> {
-        let Some(code) = MachineCode::compile(wasm, 1, wanted, bounds)? else { return Ok(None) };
-        let sizes = converse(&code, &[], wanted, read_sizes).flatten().map_err(failed);
-        let (witness_len, calculating_bytes) = sizes?;
-        Ok(Some(Self { code: code.into(), witness_len, calculating_bytes }))
+    /// Compiles in a copy of this program, whose `main` must begin with
+    /// [`serve_as_child`](crate::serve_as_child). `None` if that did not finish within its `bounds`.
+    pub fn compile(
+        wasm: &[u8],
+        threads: usize,
+        wanted: &Wanted,
+        bounds: Bounds,
+    ) -> Result<Option<Self>, Error> {
+        let Some(code) = MachineCode::compile(wasm, threads, wanted, bounds)? else {
+            return Ok(None);
+        };
+        Ok(Some(Self { sizes: Cage::start(&code, wanted)?.1, code: code.into() }))
     }
 
-    /// Passes on the witness of each input in turn. Nothing about them is checked but their length.
-    pub fn calculate<E: From<Error>>(
+    /// Whether its witnesses have as many values as a circuit takes.
+    pub fn check_len(&self, needs: u32) -> Result<(), Error> {
+        check_len(self.sizes.witness_len, needs)
+    }
+
+    /// Like [`Calculator::calculate`](crate::Calculator::calculate), with a child for each thread.
+    /// With the witnesses comes the CPU time of them all.
+    pub fn calculate(
         &self,
         inputs: &[Input],
+        threads: usize,
         wanted: &Wanted,
-        mut take: impl FnMut(Witness) -> Result<(), E>,
-    ) -> Result<(), E> {
-        let read = |pipe: &mut ChildStdout| {
-            read_sizes(pipe).map_err(failed)?;
-            inputs.iter().try_for_each(|_| {
-                let mut file = vec![0; Witness::file_bytes(self.witness_len) as usize];
-                pipe.read_exact(&mut file).map_err(failed)?;
-                take(Witness::from_bytes(file).map_err(failed)?)
-            })
+    ) -> Result<(Vec<Witness>, Duration), Error> {
+        let micros = &AtomicU64::new(0);
+        let hand = || {
+            let mut one = self.one_at_a_time(wanted);
+            move |number, input: &Input| {
+                let (witness, time) = one(number, input)?;
+                micros.fetch_add(time.as_micros() as u64, Relaxed);
+                Ok(witness)
+            }
         };
-        match inputs {
-            [] => Ok(()),
-            _ => converse(&self.code, inputs, wanted, read).map_err(failed)?,
+        let witnesses = side_by_side(inputs, threads, wanted, || (), hand)?;
+        Ok((witnesses, Duration::from_micros(micros.load(Relaxed))))
+    }
+
+    /// Gives the witness and the CPU time of each numbered input, from one child. It must stay on
+    /// one thread.
+    pub fn one_at_a_time(
+        &self,
+        wanted: &Wanted,
+    ) -> impl FnMut(usize, &Input) -> Result<(Witness, Duration), Error> {
+        let (mut cage, bytes) = (None, Witness::file_bytes(self.sizes.witness_len) as usize);
+        move |number, input| {
+            let cage = match &mut cage {
+                Some(cage) => cage,
+                None => cage.insert(Cage::start(&self.code, wanted)?.0),
+            };
+            let failed = |reason| Error::Failed { input: number, reason };
+            let (file, time) = match cage.ask(input.json().as_bytes(), bytes, wanted) {
+                Err(Error::Failed { reason, .. }) => return Err(failed(reason)),
+                answer => answer?,
+            };
+            let witness = Witness::from_bytes(file).and_then(|it| it.check_values().and(Ok(it)));
+            Ok((witness.map_err(|error| failed(error.to_string()))?, time))
         }
     }
 
-    /// The most memory that both processes take for that.
-    pub fn calculating_bytes(&self) -> u64 {
-        let copies = Witness::file_bytes(self.witness_len) + 2 * self.compiled_bytes();
-        self.calculating_bytes.saturating_add(copies)
+    /// The most memory that all the processes take, for so many witnesses on so many threads.
+    pub fn calculating_bytes(&self, witnesses: usize, threads: usize) -> u64 {
+        let child = self.sizes.memory_bytes.min(1 << 32) + 2 * self.compiled_bytes();
+        witnesses as u64 * Witness::file_bytes(self.sizes.witness_len) + threads as u64 * child
     }
 
     /// The memory that its machine code and its data take.
@@ -64,52 +119,83 @@ impl Caged {
     }
 }
 
-fn failed(why: impl std::fmt::Display) -> Error {
+impl Cage {
+    fn start(MachineCode(code): &MachineCode, wanted: &Wanted) -> Result<(Self, Sizes), Error> {
+        let child = compiler::copy_of_this_program(ARGUMENT);
+        let mut child = child.and_then(|mut it| it.env_clear().spawn()).map_err(failed)?;
+        let pipes = child.stdin.take().zip(child.stdout.take()).expect("they are piped");
+        let mut cage = Self { child, pipes };
+        cage.ask(code, 0, wanted).map(|(_, sizes)| (cage, sizes))
+    }
+
+    /// Each answer is at most so many `bytes`, and then a report in JSON.
+    fn ask<T: DeserializeOwned>(
+        &mut self,
+        question: &[u8],
+        bytes: usize,
+        wanted: &Wanted,
+    ) -> Result<(Vec<u8>, T), Error> {
+        let Self { child, pipes: (to, from) } = self;
+        let answer = wanted.unless_given_up(child, || {
+            frames::send(to, question)?;
+            let bulk = frames::receive(from, Vec::with_capacity(bytes), bytes)?;
+            let report = frames::receive(from, Vec::new(), MAX_REPORT_BYTES)?;
+            Ok(serde_json::from_slice::<Result<T, Error>>(&report)?.map(|it| (bulk, it)))
+        });
+        answer.map_err(failed)?
+    }
+}
+
+impl Drop for Cage {
+    fn drop(&mut self) {
+        let _ = self.child.kill().and_then(|()| self.child.wait());
+    }
+}
+
+fn failed(why: io::Error) -> Error {
     Error::Interrupted(format!("its process gave no result: {why}"))
 }
 
-fn read_array<const N: usize>(from: &mut impl Read) -> io::Result<[u8; N]> {
-    let mut bytes = [0; N];
-    from.read_exact(&mut bytes).and(Ok(bytes))
-}
-
-fn read_sizes(pipe: &mut ChildStdout) -> io::Result<(u32, u64)> {
-    Ok((u32::from_le_bytes(read_array(pipe)?), u64::from_le_bytes(read_array(pipe)?)))
-}
-
-/// The child is killed once `read` has returned, or it is no longer wanted.
-fn converse<T>(
-    MachineCode(code): &MachineCode,
-    inputs: &[Input],
-    wanted: &Wanted,
-    read: impl FnOnce(&mut ChildStdout) -> T,
-) -> io::Result<T> {
-    let (length, json) = ((code.len() as u64).to_le_bytes(), serde_json::to_vec(inputs)?);
-    let mut child = compiler::copy_of_this_program(ARGUMENT)?.env_clear().spawn()?;
-    let (mut to, mut from) = child.stdin.take().zip(child.stdout.take()).expect("they are piped");
-    let result = wanted.unless_given_up(&mut child, move || {
-        [&length[..], code, &json].into_iter().try_for_each(|part| to.write_all(part))?;
-        drop(to);
-        Ok(read(&mut from))
-    });
-    child.kill().and_then(|()| child.wait()).and(result)
-}
-
-/// The child's side.
+/// The child's side. It goes on until it is killed.
 pub(crate) fn serve() -> wasmtime::Result<ExitCode> {
+    die_first()?;
     lock()?;
-    let (mut from, mut out, mut json) = (io::stdin(), io::stdout(), Vec::new());
-    let mut code = vec![0; u64::from_le_bytes(read_array(&mut from)?) as usize];
-    from.read_exact(&mut code).and_then(|()| from.read_to_end(&mut json))?;
-    let (calculator, interest) = (MachineCode(code).load()?, Interest::default());
-    out.write_all(&calculator.witness_len.to_le_bytes())?;
-    out.write_all(&calculator.calculating_bytes(1, 1).to_le_bytes())?;
-    for input in Input::parse(&json)? {
-        let instance = Instance::new(&calculator, calculator.fuel(), interest.wanted())?;
-        out.write_all(&instance.witness_file(&input, calculator.witness_len)?)?;
-        out.flush()?;
+    let (from, out, interest) = (&mut io::stdin(), &mut io::stdout(), Interest::default());
+    let mut next = || frames::receive(from, Vec::new(), usize::MAX);
+    let calculator = MachineCode(next()?).load();
+    let sizes = |it: crate::Calculator| Sizes {
+        witness_len: it.witness_len,
+        memory_bytes: it.memory_bytes(),
+    };
+    report(out, calculator.clone().map(sizes))?;
+    let (calculator, spent) =
+        (calculator?, || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)));
+    loop {
+        let (input, before) = (Input::parse(&next()?)?.remove(0), spent()?);
+        let mut file = BufWriter::with_capacity(PIECE_BYTES, Frames(&mut *out));
+        let made = calculator
+            .run(0, &interest.wanted(), |it, len| it.write_witness(&input, len, &mut file));
+        file.flush()?;
+        drop(file);
+        report(out, made.and(Ok(spent()? - before)))?;
     }
-    Ok(out.flush().and(Ok(ExitCode::SUCCESS))?)
+}
+
+/// Ends an answer's bytes, and adds its report.
+fn report(out: &mut impl Write, outcome: Result<impl Serialize, Error>) -> io::Result<()> {
+    frames::send(out, &[])?;
+    frames::send(out, &serde_json::to_vec(&outcome)?)
+}
+
+/// The child ends with its parent, and before it if the machine runs out of memory.
+fn die_first() -> io::Result<()> {
+    #[cfg(target_os = "linux")]
+    {
+        // Some containers forbid this. The kernel then chooses by size.
+        let _ = std::fs::write("/proc/self/oom_score_adj", "1000");
+        rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL))?;
+    }
+    Ok(())
 }
 
 /// Leaves this thread its open pipes, its own memory and the handling of traps.

@@ -30,8 +30,7 @@ pub struct Bounds {
 /// What this very program has made with `precompile_module`, and passed on only through pipes.
 pub(crate) struct MachineCode(pub Vec<u8>);
 
-/// Does the work of [`Calculator::compile_in_child`] or [`Caged`](crate::Caged), if one of those has
-/// started this process.
+/// Does the work of [`Caged`](crate::Caged), if that has started this process.
 pub fn serve_as_child() -> Option<ExitCode> {
     let compile = || -> wasmtime::Result<_> {
         let (mut wasm, mut out) = (Vec::new(), io::stdout());
@@ -49,19 +48,6 @@ pub fn serve_as_child() -> Option<ExitCode> {
         _ => return None,
     };
     Some(status.unwrap_or(ExitCode::FAILURE))
-}
-
-impl Calculator {
-    /// Like [`Self::compile`], in a copy of this program, whose `main` must begin with
-    /// [`serve_as_child`]. The result is `None` if the child did not finish within its `bounds`.
-    pub fn compile_in_child(
-        wasm: &[u8],
-        threads: usize,
-        wanted: &Wanted,
-        bounds: Bounds,
-    ) -> Result<Option<Self>, Error> {
-        MachineCode::compile(wasm, threads, wanted, bounds)?.map(MachineCode::load).transpose()
-    }
 }
 
 impl MachineCode {

@@ -2,6 +2,8 @@
 //!
 //! Numbers pass through 32 shared bytes. Setting the last input signal runs the whole circuit.
 
+use std::io::Write;
+
 use ark_ff::{BigInteger, PrimeField};
 use shardproof_circuit::Witness;
 use wasmtime::{
@@ -121,13 +123,20 @@ impl Instance {
 
     /// Runs the circuit.
     pub fn calculate(self, input: &Input, witness_len: u32) -> Result<Witness> {
-        let witness = Witness::from_bytes(self.witness_file(input, witness_len)?)?;
+        let mut file = Vec::with_capacity(Witness::file_bytes(witness_len) as usize);
+        self.write_witness(input, witness_len, &mut file)?;
+        let witness = Witness::from_bytes(file)?;
         witness.check_values()?;
         Ok(witness)
     }
 
     /// The same, as the content of a .wtns file, and unchecked.
-    pub fn witness_file(mut self, input: &Input, witness_len: u32) -> Result<Vec<u8>> {
+    pub fn write_witness(
+        mut self,
+        input: &Input,
+        witness_len: u32,
+        file: &mut impl Write,
+    ) -> Result<()> {
         self.init.call(&mut self.store, 0)?;
         let (shared, mut names, mut given) = (self.shared()?, String::new(), 0);
         signals::visit(input.json(), &mut |signal| {
@@ -140,14 +149,13 @@ impl Instance {
         let all = self.input_size.call(&mut self.store, ())? as usize;
         ensure!(given >= all, "Not all inputs have been set. Only {given} out of {all}{names}");
 
-        let mut file = Witness::header(witness_len);
-        file.reserve_exact(32 * witness_len as usize);
+        file.write_all(&Witness::header(witness_len))?;
         for address in 0..witness_len {
             self.get_witness.call(&mut self.store, address)?;
             let value = self.memory.data(&self.store).get(shared..shared + 32);
-            file.extend_from_slice(value.ok_or(Trap::MemoryOutOfBounds)?);
+            file.write_all(value.ok_or(Trap::MemoryOutOfBounds)?)?;
         }
-        Ok(file)
+        Ok(())
     }
 
     fn set(&mut self, shared: usize, signal: Signal) -> Result<()> {

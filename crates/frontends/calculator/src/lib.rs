@@ -26,7 +26,7 @@ pub use module::{Calculator, MAX_BYTES};
 pub use own::OwnCalculator;
 
 /// Why there are no witnesses.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, serde::Serialize, serde::Deserialize)]
 pub enum Error {
     /// A file is no calculator, or holds no inputs.
     #[error("{0}")]

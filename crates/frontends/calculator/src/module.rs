@@ -82,25 +82,7 @@ impl Calculator {
 
     /// Whether its witnesses have as many values as a circuit takes.
     pub fn check_len(&self, needs: u32) -> Result<(), Error> {
-        match self.witness_len {
-            gives if gives == needs => Ok(()),
-            gives => Err(Error::Unusable(format!(
-                "the calculator gives {gives} values and the circuit takes {needs}: both must come \
-                 from one run of circom"
-            ))),
-        }
-    }
-
-    /// The most memory that so many witnesses take, while they are calculated on so many threads.
-    pub fn calculating_bytes(&self, witnesses: usize, threads: usize) -> u64 {
-        witnesses as u64 * Witness::file_bytes(self.witness_len)
-            + threads as u64 * self.memory_bytes()
-    }
-
-    /// The memory that its machine code and its data take.
-    pub fn compiled_bytes(&self) -> usize {
-        let image = self.module.module().image_range();
-        image.end.addr() - image.start.addr()
+        check_len(self.witness_len, needs)
     }
 
     /// The most memory that it may have while it runs.
@@ -113,6 +95,15 @@ impl Calculator {
     pub fn fuel(&self) -> u64 {
         BASE_FUEL + FUEL_A_VALUE * u64::from(self.witness_len)
     }
+}
+
+pub(crate) fn check_len(gives: u32, needs: u32) -> Result<(), Error> {
+    (gives == needs).then_some(()).ok_or_else(|| {
+        Error::Unusable(format!(
+            "the calculator gives {gives} values and the circuit takes {needs}: both must come \
+             from one run of circom"
+        ))
+    })
 }
 
 /// The length of each.

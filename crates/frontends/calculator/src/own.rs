@@ -73,9 +73,10 @@ impl OwnCalculator {
         wanted: &Wanted,
         progress: impl Fn() + Sync,
     ) -> Result<Vec<Witness>, Error> {
-        side_by_side(inputs, threads, wanted, progress, |number, input| match &self.kind {
+        let one = |number, input: &Input| match &self.kind {
             Kind::Wasm(calculator) => calculator.one(number, input, wanted),
             Kind::Native(native) => native.one(number, input, wanted),
-        })
+        };
+        side_by_side(inputs, threads, wanted, progress, || one)
     }
 }

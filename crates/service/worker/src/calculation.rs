@@ -63,7 +63,7 @@ impl Calculation {
         let bounds = Bounds { bytes: self.memory_bytes, cpu_seconds: COMPILING_SECONDS };
         let calculator = match self.calculator.clone() {
             Some(compiled) => compiled,
-            None => Caged::compile(&read(lot.calculator)?, wanted, bounds)?
+            None => Caged::compile(&read(lot.calculator)?, 1, wanted, bounds)?
                 .context("the calculator takes too much to compile")?,
         };
         let shards: Vec<_> = lot.shards.iter().copied().map(read).collect::<Result<_, _>>()?;
@@ -72,12 +72,13 @@ impl Calculation {
         drop(shards);
         let (mut slices, mut inputs) = (Vec::new(), Input::parse(inputs)?);
         inputs.truncate(lot.witnesses.into());
-        calculator.calculate(&inputs, wanted, |witness| {
-            slices.extend(examiner.slices(&witness)?);
+        let mut calculate = calculator.one_at_a_time(wanted);
+        for (number, input) in inputs.iter().enumerate() {
+            slices.extend(examiner.slices(&calculate(number, input)?.0)?);
             let bytes = slices.iter().map(|slice| slice.len() + size_of::<u64>()).sum::<usize>();
             ensure!(bytes <= Commission::MAX_ANSWER_BYTES, "the slices are too long");
-            Ok(())
-        })?;
+        }
+        drop(calculate);
         let answer = Lot::answer(&slices);
         lot.examine(&examiner, &answer).context("it is no witness of the statement")?;
         Ok((calculator, answer))

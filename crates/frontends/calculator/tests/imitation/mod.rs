@@ -6,6 +6,7 @@ use ark_ff::{BigInteger, PrimeField};
 /// The witness is 1, the sum of the low 64 bits of the signal `in`, and its `terms` values.
 /// If the first of those is 13 an assertion fails, with 14 it loops, and with 15 it takes ever more memory.
 /// With 16,000,000 it counts to that first, which takes any processor over 2 ms.
+/// With 17,000,000 it loops too, and takes many seconds to use its fuel.
 pub fn summing(terms: u32) -> Vec<u8> {
     summing_with(terms, "")
 }
@@ -46,6 +47,7 @@ pub fn summing_with(terms: u32, more: &str) -> Vec<u8> {
             (i64.store (i32.const 160) (i64.add (i64.load (i32.const 160)) (i64.load (i32.const 0))))
             (if (call $starts (i32.const 13)) (then (call $say) (call $fail (i32.const 4))))
             (if (call $starts (i32.const 14)) (then (loop {waste} (br 0))))
+            (if (call $starts (i32.const 17000000)) (then (loop (br 0))))
             (if (i32.and (call $starts (i32.const 16000000)) (i32.eqz (local.get 2))) (then (loop
                 (i32.store (i32.const 120) (i32.add (i32.load (i32.const 120)) (i32.const 1)))
                 (br_if 0 (i32.lt_u (i32.load (i32.const 120)) (i32.const 16000000))))))

@@ -1,4 +1,4 @@
-//! The threads and memory with which the leader compiles and runs tenants' calculators.
+//! The threads and memory with which the leader compiles and runs tenants' calculators, in children.
 //!
 //! A calculator may use all its fuel, so no tenant waits for another's threads. The operating
 //! system shares the cores among them, at a priority below that of the leader's own work.
@@ -11,8 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::OptionFuture;
-use rustix::time::{ClockId, clock_gettime};
-use shardproof_calculator::{Bounds, Calculator, Error, Input, Interest, Wanted};
+use shardproof_calculator::{Bounds, Caged, Calculator, Error, Input, Interest, Wanted};
 use shardproof_circuit::{Digest, Witness};
 use shardproof_coordinator::panics::contain;
 use shardproof_protocol::api::{ApiError, ErrorCode};
@@ -28,7 +27,7 @@ const RESERVED_BYTES: u64 = 512 << 20;
 /// Of CPU. circom's code takes about two for each megabyte.
 const COMPILING_SECONDS: u64 = 600;
 /// For the calculators that stay compiled.
-const KEPT_BYTES: usize = 1536 << 20;
+const KEPT_BYTES: u64 = 1536 << 20;
 const KEPT: usize = 256;
 
 pub struct Calculators {
@@ -54,7 +53,7 @@ struct Share {
 struct Compiled {
     tenant: String,
     digest: Digest,
-    calculator: Calculator,
+    calculator: Caged,
 }
 
 /// Witnesses, which count against their tenant until this is dropped.
@@ -93,7 +92,7 @@ impl Calculators {
         tenant: &str,
         digest: Digest,
         wasm: impl Future<Output = Result<Bytes, ApiError>>,
-    ) -> Result<Calculator, ApiError> {
+    ) -> Result<Caged, ApiError> {
         if let Some(known) = self.known(tenant, digest) {
             return Ok(known);
         }
@@ -111,12 +110,12 @@ impl Calculators {
         compiling.await.map_err(|error| refusal(Error::Interrupted(error.to_string())))?
     }
 
-    async fn compile(&self, tenant: &str, wasm: Bytes) -> Result<Calculator, ApiError> {
+    async fn compile(&self, tenant: &str, wasm: Bytes) -> Result<Caged, ApiError> {
         let (appetite, wasm) = blocking(|| (Calculator::compiling_bytes(&wasm), wasm)).await;
         let (appetite, whole) = (appetite.map_err(refusal)?, u64::from(self.share_mib) << 20);
         let compile = move |room: Room, wanted: &Wanted| {
             let bounds = Bounds { bytes: room.bytes, cpu_seconds: COMPILING_SECONDS };
-            Calculator::compile_in_child(&wasm, room.threads, wanted, bounds)
+            Caged::compile(&wasm, room.threads, wanted, bounds)
         };
         // If the estimate is too low, the second try has all that the tenant may have.
         for (threads, least) in [(self.threads, RESERVED_BYTES.min(whole)), (1, whole)] {
@@ -137,7 +136,7 @@ impl Calculators {
     pub async fn calculate(
         &self,
         tenant: &str,
-        calculator: Calculator,
+        calculator: Caged,
         inputs: Vec<Input>,
     ) -> Result<Result<Made, Error>, ApiError> {
         let (share, count) = (self.share(tenant), inputs.len());
@@ -145,15 +144,7 @@ impl Calculators {
         let _threads = share.threads.acquire_many(wished as u32).await;
         let (own, inputs) = (calculator.clone(), Arc::new(inputs));
         let work = move |room: Room, wanted: &Wanted| {
-            // Each thread is new, so its clock has only this work.
-            let clocks = Mutex::new(HashMap::new());
-            let note = || {
-                let spent = Duration::try_from(clock_gettime(ClockId::ThreadCPUTime));
-                let mut all = clocks.lock().expect("no holder panics");
-                all.insert(std::thread::current().id(), spent.unwrap_or_default());
-            };
-            let witnesses = own.calculate(&inputs, room.threads, wanted, note)?;
-            let time = clocks.into_inner().expect("no holder panics").into_values().sum();
+            let (witnesses, time) = own.calculate(&inputs, room.threads, wanted)?;
             Ok(Made { witnesses, time, _room: room })
         };
         self.run(&share, wished, |threads| calculator.calculating_bytes(count, threads), work).await
@@ -245,7 +236,7 @@ impl Calculators {
             .clone()
     }
 
-    fn known(&self, tenant: &str, digest: Digest) -> Option<Calculator> {
+    fn known(&self, tenant: &str, digest: Digest) -> Option<Caged> {
         let mut all = self.compiled.lock().expect("no holder panics");
         let at = all.iter().position(|it| it.digest == digest && it.tenant == tenant)?;
         let used = all.remove(at)?;
@@ -257,7 +248,7 @@ impl Calculators {
         let mut all = self.compiled.lock().expect("no holder panics");
         all.push_back(new);
         let bytes = |it: &Compiled| it.calculator.compiled_bytes();
-        while all.len() > KEPT || all.iter().map(bytes).sum::<usize>() > KEPT_BYTES {
+        while all.len() > KEPT || all.iter().map(bytes).sum::<u64>() > KEPT_BYTES {
             all.pop_front();
         }
     }

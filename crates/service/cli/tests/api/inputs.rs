@@ -233,3 +233,24 @@ async fn the_command_runs_a_native_calculator_for_a_circuit_that_has_none() {
     }
     assert_eq!(service.alice.proof(0).await.unwrap().public, ["115"]);
 }
+
+/// As when it crashes Wasmtime, or the machine runs out of memory.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_calculator_whose_process_dies_costs_the_leader_only_that_call() {
+    use rustix::process::{Pid, Signal, kill_process};
+    let service = Service::start(SMALL).await;
+    let circuit = service.register_sum("alice").await;
+    let threads = format!("/proc/{}/task", service.cluster.coordinators[0].process.id().unwrap());
+    let kill = eventually("the leader's child", async || {
+        let lists = fs::read_dir(&threads).unwrap().flatten().map(|it| it.path().join("children"));
+        let mut children = lists.filter_map(|it| fs::read_to_string(it).ok()?.trim().parse().ok());
+        children.any(|child| kill_process(Pid::from_raw(child).unwrap(), Signal::KILL).is_ok())
+    });
+    let send = format!("PUT /v1/batches/0/inputs?circuit={circuit}");
+    let (reply, ()) =
+        tokio::join!(service.call("alice", &send, input(17_000_000).to_string()), kill);
+    assert!(reply.status == 503 && reply.text().contains("gave no result"), "{}", reply.text());
+    service.call("alice", &send, input(1).to_string()).await.ok();
+    assert_eq!(service.settled(0).await.state, JobState::Published);
+}

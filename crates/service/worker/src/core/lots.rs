@@ -67,7 +67,7 @@ fn dropped(request: Digest, why: Dropped) -> Action {
 fn calculating_bytes(calculator: &Caged, shards: &[Source]) -> u64 {
     let add =
         |sum: u64, it: &Source| sum.saturating_add(it.bytes.saturating_mul(MEMORY_A_SHARD_BYTE));
-    shards.iter().fold(calculator.calculating_bytes(), add)
+    shards.iter().fold(calculator.calculating_bytes(1, 1), add)
 }
 
 impl Lots {
