@@ -50,7 +50,7 @@ Answers that came after the caller had left were not examined at all.
 | Put the answer in the record. | It can have 512 KiB, and a commit holds 496. |
 | **Record a doubt whose one slice is the bundle without its shards.** | Retries, the wait for a damaged key, the collector and backups all treat it like any doubt. |
 
-The batch now waits only for that blob, and no longer for the verdict. So the accused gets no work meanwhile, and the batch's receipts wait for the trial, unless that lacks a shard.
+The batch now waits only for that blob, and no longer for the verdict. So the accused gets no work meanwhile, and the batch's receipts wait for the trial, and for a day if that lacks a shard. The blob has two copies. An independent review asked for that wait and that copy.
 Examinations have one thread of their own, since the tenant's next batch could hold all the others.
 
 ## What is left

@@ -54,14 +54,14 @@ impl Proving {
         self.start_later();
     }
 
-    /// Whether a false lot of this run's batch is about to be judged.
+    /// Whether a false lot of this run's batch awaits its trial. Like any other, one that lacks a key
+    /// counts for a day.
     pub(super) fn has_false_lot(&self, run: Id) -> bool {
         let Some(Journal { record: run, .. }) = self.journals.get(&run) else { return false };
-        let mut ready = self.doubts.iter().filter(|(task, _)| !self.key_waits.contains_key(task));
-        ready.any(|(_, it)| {
-            let job = &it.record.job;
-            it.record.false_lots_signer().is_some()
+        self.doubts.values().map(|it| &it.record).any(|lot @ DoubtRecord { job, .. }| {
+            lot.false_lots_signer().is_some()
                 && (&job.tenant, job.batch) == (&run.tenant, run.batch)
+                && !self.has_long_lacked_a_key(job.run)
         })
     }
 }

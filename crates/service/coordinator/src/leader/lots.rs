@@ -10,7 +10,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::{BoxFuture, try_join_all};
+use futures::future::{BoxFuture, try_join, try_join_all};
 use futures::stream::{BoxStream, FuturesUnordered};
 use futures::{StreamExt, TryFutureExt, channel::mpsc};
 use shardproof_accountable::Testimony;
@@ -22,7 +22,7 @@ use tokio::sync::oneshot;
 use super::{Leader, Result, term_over, unavailable};
 use crate::keys::{self, SliceRef};
 use crate::records::{Calculated, DoubtRecord};
-use crate::{core::Core, spec::RunSpec, time::Time};
+use crate::{core::Core, proving::slice_source, spec::RunSpec, time::Time};
 
 /// A reply waits so long for others to be examined with.
 const GATHERING: Duration = Duration::from_millis(100);
@@ -158,6 +158,7 @@ impl Tab {
         let unread = vec![Bytes::new(); lot.shards.len()];
         let bundle = Bytes::from(FalseLot::new(lot, &reply, unread).to_bytes());
         let (digest, bytes) = (Digest::of(&bundle), bundle.len() as u64);
+        let slice = SliceRef { digest, bytes, pack: digest, offset: 0 };
         let key_bytes = Vec::from_iter(key.chunks.iter().map(|it| it.shard_bytes));
         let record = DoubtRecord {
             job,
@@ -167,12 +168,13 @@ impl Tab {
             replies: vec![Testimony::from(&reply).brief()],
             memory_bytes: MEMORY_A_SHARD_BYTE * key_bytes.iter().sum::<u64>(),
             key_bytes,
-            slices: vec![SliceRef { digest, bytes, pack: digest, offset: 0 }],
+            slices: vec![slice],
         };
         let accused = leader.call(|core| core.proving(|it| it.accuse(record)));
         let Some((folder, trial)) = accused.await? else { return Ok(()) };
-        let blob = keys::pack(folder, digest);
-        while let Err(error) = leader.shop.blobs.put(&blob, bundle.clone()).await {
+        let copies = [keys::pack(folder, digest), keys::spare(&[slice_source(folder, slice)])];
+        let put = |copy| leader.shop.blobs.put(String::as_str(copy), bundle.clone());
+        while let Err(error) = try_join(put(&copies[0]), put(&copies[1])).await {
             tracing::warn!("a false lot will be stored later: {error}");
             if tokio::time::timeout(AFTER_A_FAILED_WRITE, leader.ended()).await.is_ok() {
                 return Err(term_over());

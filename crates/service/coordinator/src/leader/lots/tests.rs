@@ -219,16 +219,19 @@ async fn the_next_leader_convicts_for_a_false_lot_before_it_pays_for_that_batch(
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_liar_is_convicted_once_a_lost_shard_is_back() {
+async fn a_liar_is_convicted_and_unpaid_though_a_shard_and_a_copy_of_its_lot_were_damaged() {
     let (mut rig, tab) = Rig::start().await;
     let (blobs, shard) = (rig.leader.shop.blobs.clone(), Bytes::from(rig.cut.shards[0].clone()));
     blobs.put(&keys::key(Digest::of(&shard)), "damaged".into()).await.unwrap();
-    let sound = rig.offer(&tab, 1).await.unwrap();
+    let sound = rig.offer(&tab, 2).await.unwrap();
+    rig.answer(rig.truth()).await;
     rig.answer(junk()).await;
-    sound.count().await;
+    drop((sound.count().await, tab));
+    blobs.put(&blobs.list(keys::UPLOADS).await.unwrap()[0], "damaged".into()).await.unwrap();
     tokio::time::sleep(Duration::from_secs(10)).await;
     blobs.put(&keys::key(Digest::of(&shard)), shard).await.unwrap();
     assert!(rig.is_convicted().await);
+    assert_eq!((rig.earned().await, rig.receipts().await.len()), (0, 1));
 }
 
 #[tokio::test(start_paused = true)]
