@@ -19,6 +19,15 @@ Now the step that makes the keys keeps each chunk that it has finished. When ano
 A turn ends no sooner than 10 s after its first new chunk, and no sooner than twice the time that it took to reach that chunk. So every turn makes progress, and reading again takes at most a third of it, whatever other tenants do.
 The tests are `two_of_the_largest_that_make_headway_give_a_third_its_turn_and_then_go_on` in `keygen.rs`, and `key_generation_that_is_stopped_after_each_chunk_…` in the prover's `keys.rs`.
 
-**Still open.** Converting a file, checking it, and reading it up to the first new chunk cannot be put aside: their state is the memory that the other step waits for. So a large step waits for that much of each tenant ahead, which grows with that tenant's file.
-Giving each tenant 6 GiB of its own would end the wait, and let a few tenants kill the leader. Writing that state to disk was not tried.
-`a_large_step_does_not_wait_for_two_of_the_largest` is expected to fail.
+**Steps that cannot be put aside.** Converting a file, checking it, and reading it up to the first new chunk keep their state in the memory that another step waits for. So a large step still waited for that much of each tenant ahead, which grows with that tenant's file.
+
+| option | why not, or why |
+|---|---|
+| 6 GiB for each tenant | A few tenants could kill the leader. |
+| Write that state to disk. | Every converter would need a stored form. It was not tried. |
+| Stop steps in the main budget, with turns that double. | A newcomer would wait for a turn as long as the other step's age. |
+| **Let a step of any size into the side lane, the shortest first.** | Key generation may take 18 GiB, not 14. That needs three tenants with the largest files at once. |
+
+A step leaves that lane once it has run for longer than some waiting step's patience. That is 10 s at first, and then twice the waiting step's own longest run. So a step waits a few times its own length for each rival, however long that one is.
+A stream of new steps can keep a long one from ending there. It has kept its place in the main queue, so it then waits as it did before.
+The tests are `a_large_step_does_not_wait_for_two_of_the_largest` and the one after it.

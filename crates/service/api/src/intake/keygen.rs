@@ -2,20 +2,19 @@
 //!
 //! Each step is priced before it runs. Tenants generate side by side, on threads of their own, so the
 //! system shares the cores out. No step may take over half the memory, so one tenant keeps no other waiting.
-//! Several can, so a small step may meanwhile try a side lane, which nobody keeps from another for long.
+//! Several can, so a step may meanwhile try a side lane, where it gives way to any that may be shorter.
 //! And the longest step, which keeps the chunks that it has made, takes turns with those that wait.
 
-use std::{future::pending, pin::pin, sync::Arc, time::Duration};
+use std::{pin::pin, sync::Arc, time::Duration};
 
-use futures::FutureExt;
-use futures::future::{BoxFuture, Shared, maybe_done};
+use futures::future::{BoxFuture, Shared, maybe_done, try_join};
 use shardproof_coordinator::Leader;
 use shardproof_kernels::{Brake, unless_stopped};
 use shardproof_protocol::api::{ApiError, ErrorCode};
 use shardproof_prover::{Appetite, Cut, narrowed};
 use shardproof_slicing::blocking;
 use tokio::sync::{Semaphore, SemaphorePermit, watch};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::{bad_request, store_error};
 
@@ -24,9 +23,8 @@ const BUDGET_MIB: u32 = 2 * MOST_MIB;
 const MOST_MIB: u32 = (Appetite::MOST_BYTES >> 20) as u32;
 /// What the smallest step counts as, so that only so many share the cores.
 const LEAST_MIB: u32 = 1024;
-/// The largest step in the side lane, and how long it may keep another from there.
-const SIDE_MIB: u32 = 2048;
-const SIDE_TIME: Duration = Duration::from_secs(10);
+/// No step is stopped for another before it has run for so long.
+const LEAST_TURN: Duration = Duration::from_secs(10);
 /// A step keeps its turn for so many times as long as it took to come to new work.
 const USEFUL_SHARE: u32 = 2;
 
@@ -35,29 +33,22 @@ pub type Revoked = Shared<BoxFuture<'static, ()>>;
 
 pub struct Budget {
     main: Semaphore,
+    /// For one step of any size.
     side: Semaphore,
-    /// How many steps wait for the side lane.
-    waiting: watch::Sender<usize>,
-    /// How many have no hope but the main one.
-    queued: watch::Sender<usize>,
+    /// For each step that waits, how long it lets another have the side lane.
+    waiting: watch::Sender<Vec<Duration>>,
+    least_turn: Duration,
 }
 
 impl Default for Budget {
     fn default() -> Self {
         let (main, side) = (Semaphore::new(BUDGET_MIB as usize), Semaphore::new(1));
-        Self { main, side, waiting: <_>::default(), queued: <_>::default() }
+        Self { main, side, waiting: <_>::default(), least_turn: LEAST_TURN }
     }
 }
 
-/// Counts a step as waiting until it is dropped.
-struct Waiting<'a>(&'a watch::Sender<usize>);
-
-impl<'a> Waiting<'a> {
-    fn among(count: &'a watch::Sender<usize>) -> Self {
-        count.send_modify(|count| *count += 1);
-        Self(count)
-    }
-}
+/// Lists a step as waiting until it is dropped.
+struct Waiting<'a>(&'a Budget, Duration);
 
 /// By this a step says that it has done some work which it will not repeat if it is begun again.
 #[derive(Clone, Default)]
@@ -71,13 +62,15 @@ impl Headway {
 
 impl Drop for Waiting<'_> {
     fn drop(&mut self) {
-        self.0.send_modify(|count| *count -= 1);
+        self.0.waiting.send_modify(|all| {
+            all.swap_remove(all.iter().position(|it| *it == self.1).expect("it was listed"));
+        });
     }
 }
 
 impl Budget {
-    /// Runs `work` once there is room for its `bytes`. It has ended when this returns. It may be
-    /// stopped once, and begun again.
+    /// Runs `work` once there is room for its `bytes`. It has ended when this returns. In the side
+    /// lane it may be stopped, and begun again.
     pub async fn run<T: Send + 'static>(
         &self,
         bytes: u64,
@@ -108,55 +101,66 @@ impl Budget {
         let mib = LEAST_MIB.max(mib as u32);
         // It keeps its place in the main queue throughout.
         let mut main = pin!(maybe_done(self.main.acquire_many(mib)));
-        let side = async {
-            (mib <= SIDE_MIB).then_some(())?;
-            tokio::select! {
-                biased;
-                () = &mut main => None,
-                place = self.side_lane() => Some(place),
-            }
-        };
-        if let mut place @ Some(_) = unless(revoked, side).await? {
-            let ousted = async {
-                tokio::select! { biased; () = &mut main => drop(place.take()), () = is_wanted(SIDE_TIME, &self.waiting) => return }
-                pending().await
-            };
-            let stop = async { _ = unless(revoked, ousted).await };
-            if let Some(done) = until(stop, threads, work.clone()).await? {
-                return Ok(done);
-            }
-        }
+        let mut patience = self.least_turn;
         loop {
-            let queued = async {
-                if (&mut main).now_or_never().is_none() {
-                    let _queued = Waiting::among(&self.queued);
-                    (&mut main).await
+            let lane = async {
+                tokio::select! {
+                    biased;
+                    () = &mut main => None,
+                    place = self.side_lane(patience) => Some(place),
                 }
             };
-            unless(revoked, queued).await?;
+            let mut side = unless(revoked, lane).await?;
             let (began, mut made) = (Instant::now(), headway.0.subscribe());
-            let turn = async {
+            let in_main = async {
+                tokio::select! {
+                    biased;
+                    () = &mut main => Ok(side.take().map(drop)),
+                    () = self.outlasts_a_patience(began) => Err(()),
+                }
+            };
+            let has_had_its_turn = async {
                 let _ = made.changed().await;
-                is_wanted(SIDE_TIME.max(USEFUL_SHARE * began.elapsed()), &self.queued).await
+                sleep(self.least_turn.max(USEFUL_SHARE * began.elapsed())).await;
+                Ok(())
+            };
+            let turn = async {
+                if try_join(in_main, has_had_its_turn).await.is_ok() {
+                    let _ = self.waiting.subscribe().wait_for(|all| !all.is_empty()).await;
+                }
             };
             let stop = async { _ = unless(revoked, turn).await };
             if let Some(done) = until(stop, threads, work.clone()).await? {
                 return Ok(done);
             }
-            main.set(maybe_done(self.main.acquire_many(mib)));
+            // So its wait grows with its own length, and not with that of any other step.
+            patience = patience.max(2 * began.elapsed());
+            if main.as_mut().take_output().is_some() {
+                main.set(maybe_done(self.main.acquire_many(mib)));
+            }
         }
     }
 
-    async fn side_lane(&self) -> SemaphorePermit<'_> {
-        let _waiting = Waiting::among(&self.waiting);
+    async fn side_lane(&self, patience: Duration) -> SemaphorePermit<'_> {
+        if let Ok(place) = self.side.try_acquire() {
+            return place;
+        }
+        self.waiting.send_modify(|all| all.push(patience));
+        let _waiting = Waiting(self, patience);
         self.side.acquire().await.expect("it is never closed")
     }
-}
 
-/// Returns once a step has had its `time`, and another is `waiting`.
-async fn is_wanted(time: Duration, waiting: &watch::Sender<usize>) {
-    sleep(time).await;
-    let _ = waiting.subscribe().wait_for(|&count| count > 0).await;
+    /// Returns once a step that `began` then has run for longer than some waiting one allows.
+    async fn outlasts_a_patience(&self, began: Instant) {
+        let mut waiting = self.waiting.subscribe();
+        loop {
+            let least = waiting.borrow_and_update().iter().min().copied();
+            tokio::select! {
+                () = sleep_until(began + least.unwrap_or_default()), if least.is_some() => return,
+                _ = waiting.changed() => {}
+            }
+        }
+    }
 }
 
 /// `None` if `work` was stopped. It has ended when this returns.
@@ -226,6 +230,9 @@ pub async fn choose_cut(
 
 #[cfg(test)]
 mod tests {
+    use std::future::pending;
+
+    use futures::FutureExt;
     use tokio::sync::oneshot;
 
     use super::*;
@@ -256,6 +263,7 @@ mod tests {
     #[tokio::test]
     async fn two_of_the_largest_that_make_headway_give_a_third_its_turn_and_then_go_on() {
         let (budget, never) = (Budget::default(), pending().boxed().shared());
+        let _no_side_lane = budget.side.acquire().await.unwrap();
         let (most, (finish, finished)) = (u64::from(MOST_MIB) << 20, watch::channel(false));
         let long = [(); 2].map(async |()| {
             let (headway, finished) = (Headway::default(), finished.clone());
@@ -281,13 +289,31 @@ mod tests {
 
     /// Those stand for steps that read a file, and so make no headway.
     #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "known issue")]
     async fn a_large_step_does_not_wait_for_two_of_the_largest() {
         let (budget, never) = (Budget::default(), pending().boxed().shared());
         let _theirs = budget.main.acquire_many(2 * MOST_MIB).await.unwrap();
         let large = budget.run(u64::from(MOST_MIB) << 20, 1, &never, || ());
         let done = tokio::time::timeout(Duration::from_secs(3600), large).await;
-        assert!(done.is_ok(), "known issue: it waits until one of them ends");
+        assert!(done.is_ok(), "it waits until one of them ends");
+    }
+
+    #[tokio::test]
+    async fn nor_does_one_that_takes_many_turns_wait_for_an_endless_one_in_the_side_lane() {
+        let budget = Budget { least_turn: Duration::from_millis(10), ..Budget::default() };
+        let _theirs = budget.main.acquire_many(2 * MOST_MIB).await.unwrap();
+        let (revoke, revoked) = oneshot::channel::<()>();
+        let revoked = revoked.map(drop).boxed().shared();
+        let step = |ticks: u64| {
+            budget.run(u64::from(MOST_MIB) << 20, 1, &revoked, move || {
+                for _ in 0..ticks {
+                    shardproof_kernels::checkpoint();
+                    std::thread::sleep(Duration::from_millis(1));
+                }
+            })
+        };
+        let long = tokio::time::timeout(Duration::from_secs(120), step(100));
+        let ended = tokio::join!(step(u64::MAX), long.inspect(|_| drop(revoke)));
+        assert_eq!(ended, (Err(stopped()), Ok(Ok(()))));
     }
 
     #[tokio::test]
