@@ -24,7 +24,7 @@ use shardproof_slicing::blocking;
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedMutexGuard, watch};
 
-use super::audit::audit;
+use super::audit::{Audit, Audits};
 use super::keygen::{self, Budget, Headway, Revoked, choose_cut};
 use super::naming::{Settled, Wishes, current, settled_layout};
 use super::reader::Reader;
@@ -52,6 +52,7 @@ pub struct Registrar {
     standings: Mutex<HashMap<String, Vec<(Digest, Standing)>>>,
     endings: watch::Sender<()>,
     auditing: Arc<Memory>,
+    audits: Audits,
     handover: handover::Handover,
 }
 
@@ -93,6 +94,7 @@ impl Registrar {
             standings,
             endings,
             auditing,
+            audits: Audits::default(),
             handover: <_>::default(),
         }
     }
@@ -112,6 +114,7 @@ impl Registrar {
             standings,
             endings,
             auditing,
+            audits: Audits::default(),
             handover,
             ..*self
         }
@@ -181,7 +184,7 @@ impl Registrar {
         let loss = match self.status(leader, tenant, id, true).await {
             Ok(Registration::Ready(info)) => {
                 let key = leader.circuit(tenant, id).await?;
-                match self.loss(leader, tenant, id, &key).await? {
+                match self.loss(leader, tenant, &self.audits.ask(id), &key).await? {
                     None => return Ok(Registration::Ready(info)),
                     Some(loss) => format!("{loss}; send the circuit again"),
                 }
@@ -216,12 +219,12 @@ impl Registrar {
         &self,
         leader: &Leader,
         tenant: &str,
-        id: Digest,
+        audit: &Audit,
         key: &Arc<CutKey>,
     ) -> Result<Option<shardproof_store::Error>, ApiError> {
         let turns = self.turns(tenant);
         let _turn = turns.auditing.lock().await;
-        match audit(&leader.shop, &self.auditing, id, key).await {
+        match audit.run(&leader.shop, &self.auditing, key).await {
             Err(error) if !error.is_loss() => Err(store_error(error)),
             audited => Ok(audited.err()),
         }
@@ -312,11 +315,12 @@ impl Registrar {
         let turns = self.turns(tenant);
         let _turn = keygen::unless(&order.revoked, turns.registering.lock()).await?;
         let (_keys, mut making) = (leader.hold_keys().await, None);
+        let audit = self.audits.ask(order.id);
         let (id, key) = match leader.known_circuit(tenant, order.id).await? {
-            (_, Some(key)) if self.loss(&leader, tenant, order.id, &key).await?.is_none() => {
+            (_, Some(key)) if self.loss(&leader, tenant, &audit, &key).await?.is_none() => {
                 (order.id, key)
             }
-            _ => self.generate(&leader, order, spool, &mut making).await?,
+            _ => self.generate(&leader, order, spool, &audit, &mut making).await?,
         };
         self.setups.vouch_for(&key).await?;
         CircuitInfo::new(id, Digest::default(), &key)
@@ -355,6 +359,7 @@ impl Registrar {
         &self,
         leader: &Leader,
         &Order { ref tenant, id, .. }: &Order,
+        audit: &Audit,
         setup: &Setup,
         Cut { relation, log_slots, log_chunk, .. }: Cut<'_>,
     ) -> Result<Option<Arc<CutKey>>, ApiError> {
@@ -374,7 +379,7 @@ impl Registrar {
             if (key.scheme(), key.log_chunk, theirs) == (setup.scheme(), log_chunk, relation)
                 && key.verifying.log_slots == log_slots
                 && self.setups.vouch_for(&key).await.is_ok()
-                && self.loss(leader, tenant, id, &key).await?.is_none()
+                && self.loss(leader, tenant, audit, &key).await?.is_none()
             {
                 return Ok(Some(key));
             }
@@ -388,6 +393,7 @@ impl Registrar {
         leader: &Leader,
         order: &Order,
         spool: &Arc<Spool>,
+        audit: &Audit,
         making: &mut Option<OwnedMutexGuard<()>>,
     ) -> Result<(Digest, Arc<CutKey>), ApiError> {
         // Witnesses are sliced for one cut, so keys that are made again must be the very same.
@@ -409,7 +415,7 @@ impl Registrar {
         *making = Some(keygen::unless(&order.revoked, turn).await?);
         if earlier.is_none()
             && let Some(key) =
-                self.shared_key(leader, order, &setup, Cut { log_chunk, ..cut }).await?
+                self.shared_key(leader, order, audit, &setup, Cut { log_chunk, ..cut }).await?
         {
             return Ok((order.id, key));
         }
