@@ -58,6 +58,32 @@ So a kept place can be withheld while `2^k − 1` of them have just been seen. A
 
 A run waits for keys before its first request, as in the queue. The earliest turn never does. Attackers who spend the budget can make later turns wait, for up to 30 s.
 
+### Withholding a copy only on evidence
+
+Those rules had weakened the simulator's check. It excused every worker without keys while the budget was spent, even for kept places, and a few strangers can spend it. So we tried to return to the check and the bound of a4579d19.
+
+Each figure is of `cell-cold`, seeds 0 to 2, where 2.5 jobs arrive a second. The slower store is `STORE_BYTES_PER_S` at 110 MB/s.
+
+| copies to workers without keys | a run's wait for keys | jobs a second | 99%, s | jobs a second, slower store |
+|---|---|---|---|---|
+| a budget for each allowance (9e9e329c) | 30 s | 2.4 to 2.6 | 32 to 39 | 1.4 to 2.0 |
+| always, as at a4579d19 | none | **0.1 to 0.5** | over 105 | |
+| always | 30 s | **0.3 to 0.9** | over 105 | |
+| to all but laggards of the last 10 s | 30 s | 0.4 to 2.5 | 80 to 118 | |
+| to all but laggards of the last 30 s | 30 s | 2.4 to 2.6 | 47 to 54 | 1.4 to 2.0 |
+| **and to nobody beside `2^k − 1` laggards** | 30 s | 2.4 to 2.6 | **26 to 30** | **2.3 to 2.6** |
+| the same, with laggards of 10 s | 30 s | 2.4 to 2.6 | 27 to 30 | 1.4 to 2.3 |
+| the same, with those of 30 s | its requests age, and are copied | 2.1 to 2.6 | 43 to 73 | |
+| the same | only its kept places are filled | 2.3 to 2.5 | 55 to 69 | **1.1** |
+
+From the fifth row on, strangers can be laggards while nobody is proven.
+
+**The old check and a cold start cannot both hold.** The store needs 11 s for one copy of the keys, and an allowance is under 2 s. So every request grows overdue, and that check then demands a download by every idle worker.
+Ending the wait for keys has the same effect, and halved the rate with the slower store. The wait stays, as a part of the queue.
+
+**What is stricter now.** A spent budget alone excuses nothing. The leader must also have seen workers overrun their downloads, and so many that they could have filled the kept places by sitting on them.
+The simulator applies that rule itself, to the laggards and holders that the books list, and only as a model of a large fleet. Its seeds have no excuse at all, as at a4579d19. The new rule has met no real machines.
+
 ## Lending
 
 A cell's share of spare workers followed its load of five minutes. After a quiet spell all those loads are near zero, so one job drew most of the fleet. Now that round stops at what a cell's jobs can use, and the rest is shared evenly.

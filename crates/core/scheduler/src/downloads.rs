@@ -16,7 +16,7 @@ use shardproof_accountable::Address;
 use crate::{
     Acceptable, Key, SECOND, Scheduler, Time,
     runs::Reason,
-    tuning::{AWAITING, BUDGET_A_WORKER, LEAST_BUDGET, LINGERING, THRIFT},
+    tuning::{AWAITING, BUDGET_A_WORKER, HALF_LIFE, LEAST_BUDGET, LINGERING, THRIFT},
     worker::{Owed, Worker, short},
 };
 
@@ -42,9 +42,9 @@ pub struct Downloads {
     workers: BTreeMap<Address, Awaited>,
     bytes: u64,
     thrifty_until: Time,
-    /// Proven workers whose requests have waited longer for keys than the operator accepts, each
-    /// with when that is forgotten.
-    pub laggards: BTreeMap<Address, Time>,
+    /// Workers whose requests have waited longer for keys than the operator accepts, each with when
+    /// that is forgotten. Strangers count only while nobody is proven.
+    laggards: BTreeMap<Address, Time>,
     pub traffic: Traffic,
 }
 
@@ -161,11 +161,13 @@ impl Scheduler {
             *thrifty_until = self.now + THRIFT;
         }
         let overdue = self.downloads.workers.iter().filter(|(_, it)| self.now > it.due);
-        let lags = |it: &Worker| it.is_proven() && self.lacks_keys(it);
-        let overdue = overdue.filter(|(address, _)| lags(&self.fleet.workers[*address]));
-        let overdue = Vec::from_iter(overdue.map(|(address, _)| (*address, self.now + THRIFT)));
+        let counts =
+            |it: &Address| !self.fleet.has_proven() || self.fleet.standing.proven.contains_key(it);
+        let lags = |it: &Address| counts(it) && self.lacks_keys(&self.fleet.workers[it]);
+        let overdue = overdue.filter(|(address, _)| lags(address));
+        let overdue = Vec::from_iter(overdue.map(|(address, _)| (*address, self.now + HALF_LIFE)));
         self.downloads.laggards.extend(overdue);
-        self.downloads.laggards.retain(|_, until| self.now < *until);
+        self.downloads.laggards.retain(|address, until| self.now < *until && counts(address));
     }
 
     /// Whether the budget applies. A lone job's downloads delay nobody else.
@@ -185,9 +187,9 @@ impl Scheduler {
         self.spent(0) >= 1.0
     }
 
-    /// Whether it has just overrun a download from a busy store. A copy would only add another.
-    pub(crate) fn is_held_up(&self, worker: &Address) -> bool {
-        self.is_store_busy() && self.downloads.laggards.contains_key(worker)
+    /// Those who have just overrun a download, while the budget is spent.
+    pub(crate) fn laggards(&self) -> Option<&BTreeMap<Address, Time>> {
+        self.is_store_busy().then_some(&self.downloads.laggards)
     }
 
     /// Whether the worker has or awaits all of them.

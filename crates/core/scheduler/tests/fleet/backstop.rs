@@ -29,6 +29,16 @@ impl Placement for ToLowest {
     }
 }
 
+/// To the worker with the chunk's number.
+#[derive(Debug)]
+struct ByChunk;
+
+impl Placement for ByChunk {
+    fn choose(&self, _: usize, chunk: u32, workers: &[Address]) -> Option<Address> {
+        workers.iter().copied().find(|worker| *worker == address(chunk as usize))
+    }
+}
+
 /// A round trip, a key, and twice the first step.
 const ALLOWANCE: Time = 300 * MILLISECOND + 500 * MILLISECOND + 2 * HEAVY;
 const LOOK: Time = 30 * MILLISECOND;
@@ -91,7 +101,7 @@ fn the_books_list_what_is_overdue_its_copies_and_who_is_idle_or_barred() {
     rig.scheduler.handed_back(drawn, request, HandedBack::Otherwise);
     assert_eq!(rig.scheduler.books().overdue[0].barred, [drawn]);
     rig.wait(200 * MILLISECOND);
-    let Books { overdue, idle, has_proven } = rig.scheduler.books();
+    let Books { overdue, idle, has_proven, .. } = rig.scheduler.books();
     let [Overdue { allowances: 1, copies: 1, barred, .. }] = &overdue[..] else {
         panic!("{overdue:?}")
     };
@@ -263,9 +273,32 @@ fn a_spent_budget_for_keys_withholds_no_copy_on_which_the_bound_rests() {
             (32..64).map(|it| vec![Key { bytes: 16 * KEY_BYTES, ..key(it) }]).collect();
     }
     let allowance = ALLOWANCE + 15 * 500 * MILLISECOND;
-    let asked = [2 * allowance - LOOK, 2 * LOOK].map(|time| {
+    let asked = [allowance - LOOK, 2 * LOOK].map(|time| {
         rig.wait(time);
         rig.shares(|_| true).len()
     });
     assert_eq!(asked, [1, 9]);
+}
+
+#[test]
+fn workers_who_spend_the_budget_for_keys_delay_copies_no_longer_than_by_sitting_on_them() {
+    for (are_proven, sitters, allowances) in [(false, 9, 1), (true, 1, 2), (true, 3, 3)] {
+        let mut rig = placed(Arc::new(ByChunk), sitters, 0, []);
+        let honest = sitters as usize;
+        for number in 0..=honest {
+            let habit = if number < honest { Habit::Sits } else { Habit::Answers };
+            rig.join_with(number, habit, 0..0, Vec::new());
+        }
+        let proven = if are_proven { 0 } else { honest }..=honest;
+        rig.scheduler.vouch_for(proven.map(address).collect());
+        // Each download is a whole budget, and the second run makes the fleet a shared one.
+        let large = |chunk| vec![Key { bytes: 64 * KEY_BYTES, ..key(chunk) }];
+        rig.submit("north", 0).workload.keys.chunks = (0..sitters).map(large).collect();
+        let upload = rig.submit("north", 1);
+        (upload.is_acknowledged, upload.wanted) = (false, [].into());
+        let allowance = ALLOWANCE + 63 * 500 * MILLISECOND;
+        rig.wait(allowances * allowance + SECOND);
+        let copy = rig.sent.iter().find(|it| it.worker == address(honest));
+        assert_eq!(copy.map(|it| (it.at - rig.sent[0].at) / allowance), Some(allowances));
+    }
 }

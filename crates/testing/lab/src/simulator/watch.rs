@@ -9,6 +9,7 @@ use std::time::Duration;
 use shardproof_circuit::Digest;
 use shardproof_coordinator::host::Instruments;
 use shardproof_coordinator::records::{JobRecord, Stage, decode};
+use shardproof_protocol::Address;
 use shardproof_scheduler::{Books, Overdue, Scheduler, Workload};
 use shardproof_store::Write;
 
@@ -48,9 +49,16 @@ impl Watch {
 }
 
 /// Half of the cap is open to all. The other half is for proven workers, if there are any.
-fn is_neglected(books: &Books, request: &Overdue) -> bool {
+///
+/// A worker without the keys is excused if it is one of the `laggards`, or those could fill that half.
+fn is_neglected(books: &Books, request: &Overdue, laggards: &[Address]) -> bool {
     let cap = (2usize << request.allowances.min(20)) - 2;
-    let mut idle = books.idle.iter().filter(|(worker, _)| !request.barred.contains(worker));
+    let is_excused = |worker| {
+        request.barred.contains(worker)
+            || (laggards.len() >= cap / 2 || laggards.contains(worker))
+                && !request.holders.contains(worker)
+    };
+    let mut idle = books.idle.iter().filter(|(worker, _)| !is_excused(worker));
     idle.any(|&(_, is_proven)| {
         request.copies < if is_proven || !books.has_proven { cap } else { cap / 2 }
     })
@@ -85,7 +93,9 @@ impl Instruments for Watch {
             (scheduler.books(), self.neglected.lock().expect("it has not failed yet"));
         self.overdue.fetch_add((!books.overdue.is_empty()).into(), Relaxed);
         let before = std::mem::take(&mut *neglected);
-        for request in books.overdue.iter().filter(|request| is_neglected(&books, request)) {
+        // Only a model has keys that are large enough to jam a store.
+        let laggards = if self.model.is_some() { &books.laggards[..] } else { &[] };
+        for request in books.overdue.iter().filter(|it| is_neglected(&books, it, laggards)) {
             let since = before.get(&request.request).copied().unwrap_or(now);
             assert!(now.abs_diff(since) <= GRACE, "{request:?} waits beside {:?}", books.idle);
             neglected.insert(request.request, since);
