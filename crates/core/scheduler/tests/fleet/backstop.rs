@@ -302,3 +302,11 @@ fn workers_who_spend_the_budget_for_keys_delay_copies_no_longer_than_by_sitting_
         assert_eq!(copy.map(|it| (it.at - rig.sent[0].at) / allowance), Some(allowances));
     }
 }
+
+#[test]
+fn a_lone_worker_far_beyond_the_limits_is_not_given_a_sitters_chunks_one_at_a_time() {
+    let (mut rig, delay) = (rigged(16, 0, [Habit::SitsPolitely, Habit::Answers]), 10 * SECOND);
+    rig.hand(1).round_trip = delay;
+    let time = rig.finish();
+    assert!(time < 2 * STEPS.len() as Time * delay, "{time}");
+}
