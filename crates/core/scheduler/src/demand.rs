@@ -58,6 +58,8 @@ pub struct Demand<'a> {
     pub is_acknowledged: bool,
     /// Whether an earlier leader may have asked for it, so that workers have its state.
     pub is_resumed: bool,
+    /// Whether an earlier leader acknowledged it. If not, at most its first step has been computed.
+    pub is_inherited: bool,
     /// From 1.
     pub attempt: u32,
     /// Absent between barriers.

@@ -133,6 +133,8 @@ pub struct Proving {
     rng: ChaCha12Rng,
     journals: BTreeMap<Id, Journal>,
     runs: BTreeMap<Id, Live>,
+    /// The runs that earlier leaders recorded.
+    inherited: BTreeSet<Id>,
     /// The runs that the scheduler should read again at once.
     news: Vec<Id>,
     verdicts: Verdicts,
@@ -190,6 +192,7 @@ impl Proving {
             now,
             rng: ChaCha12Rng::from_seed(seed),
             events: strays.map(|deletes| Event::Commit(deletes.collect())).chain(ended).collect(),
+            inherited: journals.keys().copied().collect(),
             journals,
             runs: BTreeMap::new(),
             news: Vec::new(),

@@ -169,6 +169,7 @@ impl Proving {
             slice_bytes,
             is_acknowledged: run.is_acknowledged(),
             is_resumed: *is_resumed,
+            is_inherited: self.inherited.contains(&id),
             attempt: run.journal().attempt(),
             question: run.question(),
             set_aside: run.set_aside(),

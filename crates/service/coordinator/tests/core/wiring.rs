@@ -42,6 +42,28 @@ async fn a_proof_makes_its_workers_proven_for_later_leaders_and_releases_them() 
 }
 
 #[tokio::test]
+async fn a_run_that_a_new_leader_starts_does_not_wait_long_for_them() {
+    for is_new in [false, true] {
+        let mut service = Service::start(4).await;
+        service.run(SECOND, truth).await;
+        let key = service.cut.key.clone();
+        let cut = Digest::of(&key.to_bytes());
+        service.core.ledger(|l| l.add_circuit("other", CIRCUIT, cut, key)).unwrap();
+        service.submit_as("other", CIRCUIT, 0).await;
+        if is_new {
+            service.core.ledger(|l| l.cancel("other", 0)).unwrap();
+        }
+        service.run(100 * MILLISECOND, |_, _| Vec::new()).await;
+        service.change_leader();
+        service.asked.clear();
+        service.join(0);
+        service.core.ledger(|l| l.retry("other", 0, &Prior::default())).unwrap();
+        service.run(2 * SECOND, truth).await;
+        assert_eq!(service.asked.is_empty(), !is_new);
+    }
+}
+
+#[tokio::test]
 async fn a_second_answer_to_one_request_convicts_with_no_attempt_and_shows_in_the_timeline() {
     let mut service = Service::start(4).await;
     let twice = |worker, request: &Request| match (worker, request.place.chunk) {

@@ -117,6 +117,7 @@ impl Job {
             slice_bytes: &self.slice_bytes,
             is_acknowledged: true,
             is_resumed: false,
+            is_inherited: false,
             attempt: 1,
             question: Some(question).filter(|it| !it.wanted.is_empty()),
             set_aside: &NOBODY,
