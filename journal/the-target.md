@@ -145,3 +145,8 @@ What to try, in this order:
 
 Two things went unexplained in the run on two stores. Workers got a slice with another digest eight times, and refused it. One Garage node answered 422 reads of four blobs with "version is deleted".
 The runs of the last three questions took 725 core-hours.
+
+## The sixth question
+
+**Why does a request cost the core thread ten times as much on separate machines as on one?** The records hold only its wall time, which may be work, waking other threads, or waiting for a core.
+One cell with the busiest cell's load can answer, under a profiler: 3.9 batches a second on 208 workers.
