@@ -5,9 +5,13 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use shardproof_scheduler::{Outlook, SECOND};
 
-/// The load is the work that has arrived over about so many seconds, and the habit likewise.
+/// The work that arrives is averaged over about so many seconds: as the pace, the load and the habit.
 const LATELY_S: f64 = 4.0;
+const STEADILY_S: f64 = 60.0;
 const USUALLY_S: f64 = 300.0;
+/// The load is held within so many standard deviations of the pace. So it follows a real change at
+/// once, and chance hardly at all. See journal/lending.md.
+const DEVIATIONS: f64 = 2.0;
 /// Beside its load, a cell asks for the cores that would clear its queue in so many seconds. The
 /// queue includes running jobs, so with fewer, every cell of a full fleet wants more than there is.
 const CLEARING_S: f64 = 30.0;
@@ -38,6 +42,7 @@ pub(super) struct Gauge {
     /// The same for the work done, and the cores that have lately been busy with that.
     done: f64,
     busy: f64,
+    pace: f64,
     load: f64,
     habit: f64,
 }
@@ -49,6 +54,7 @@ impl Gauge {
             arrived: None,
             done: 0.0,
             busy: former.wanted,
+            pace: former.wanted,
             load: former.wanted,
             habit: former.habit,
         }
@@ -64,13 +70,18 @@ impl Gauge {
         let follow = |mean: f64, over: f64, new: f64| {
             (mean * over + new).max(0.0) / (over + since_last.as_secs_f64())
         };
-        (self.load, self.habit) =
-            (follow(self.load, LATELY_S, new), follow(self.habit, USUALLY_S, new));
+        (self.pace, self.habit) =
+            (follow(self.pace, LATELY_S, new), follow(self.habit, USUALLY_S, new));
+        let job = seconds(tenants.iter().map(|it| it.job).max().unwrap_or(0));
+        let load = follow(self.load, STEADILY_S, new);
+        // When jobs arrive at random, the pace has a variance of load × job / 2τ.
+        let chance = DEVIATIONS * (load.min(self.pace) * job / (2.0 * LATELY_S)).sqrt();
+        self.load = load.clamp(self.pace - chance, self.pace + chance);
         (self.busy, self.done) = (follow(self.busy, LATELY_S, done - self.done), done);
         Demand {
             wanted: (self.load + queued / CLEARING_S).min(GROWTH * self.busy).max(self.load),
             habit: self.habit,
-            width: seconds(tenants.iter().map(|it| it.job).max().unwrap_or(0)) / QUICKEST_S,
+            width: job / QUICKEST_S,
             tenants: tenants.iter().filter(|it| it.jobs > 0).count() as u32,
             reserved: tenants.iter().map(|it| it.service.share).sum(),
         }

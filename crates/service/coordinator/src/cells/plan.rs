@@ -135,7 +135,13 @@ pub(super) fn plan(own: usize, musters: &[Option<Muster>], had_a_turn: bool) -> 
 
 #[cfg(test)]
 mod tests {
-    use super::{Need::*, *};
+    use std::time::Duration;
+
+    use rand::{RngExt, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+    use shardproof_scheduler::{Outlook, Queued, SECOND};
+
+    use super::{super::demand::Gauge, Need::*, *};
 
     fn muster(strangers: u32, proven: u32, need: Need, wanted: f64) -> Option<Muster> {
         let demand = Demand { wanted, habit: wanted, width: 1e3, tenants: 1, reserved: 0.0 };
@@ -154,6 +160,41 @@ mod tests {
         let moves = plans(&[(6, Busy), (6, Idle), (0, Idle)], false);
         assert_eq!(moves, [vec![2, 2], vec![2, 2], vec![]]);
         assert!(plans(&[(105, Idle), (95, Busy), (100, Busy)], true).concat().is_empty());
+    }
+
+    #[test]
+    fn workers_follow_a_change_of_load_and_not_chance() {
+        const JOB: u64 = 30 * SECOND;
+        let (mut lots, mut done) = (ChaCha8Rng::seed_from_u64(1), [0; 6]);
+        let mut gauges = [(); 6].map(|()| Gauge::after(Demand::default()));
+        let mut workers = [130; 6];
+        let mut play = |seconds, jobs_a_second: [f64; 6]| {
+            let mut moves = 0;
+            for _ in 0..seconds {
+                let musters = Vec::from_iter((0..6).map(|cell| {
+                    let jobs = (0..100).filter(|_| lots.random_bool(jobs_a_second[cell] / 100.0));
+                    done[cell] += JOB * jobs.count() as u64;
+                    let tenant = Queued { done: done[cell], job: JOB, ..Queued::default() };
+                    let outlook = Outlook { tenants: vec![tenant], ..Outlook::default() };
+                    let demand = gauges[cell].read(&outlook, Duration::from_secs(1));
+                    muster(0, workers[cell], Busy, 0.0).map(|it| Muster { demand, ..it })
+                }));
+                for from in 0..6 {
+                    for to in plan(from, &musters, true).lent.concat() {
+                        workers[from] -= 1;
+                        workers[to as usize] += 1;
+                        moves += 1;
+                    }
+                }
+            }
+            (moves, workers)
+        };
+        let steady = [1.4, 2.0, 2.4, 2.5, 2.7, 3.9];
+        play(60, steady);
+        let (moves, _) = play(300, steady);
+        let (_, workers) = play(10, [10.0, 1.0, 1.0, 1.0, 1.0, 1.0]);
+        assert!(moves < 1000, "{moves}");
+        assert!(workers[0] >= 300, "{workers:?}");
     }
 
     #[test]
