@@ -7,11 +7,13 @@ use shardproof_scheduler::{Outlook, SECOND};
 
 /// The work that arrives is averaged over about so many seconds: as the pace, the load and the habit.
 const LATELY_S: f64 = 4.0;
-const STEADILY_S: f64 = 60.0;
+const STEADILY_S: f64 = 30.0;
 const USUALLY_S: f64 = 300.0;
 /// The load is held within so many standard deviations of the pace. So it follows a real change at
 /// once, and chance hardly at all. See journal/lending.md.
 const DEVIATIONS: f64 = 2.0;
+/// A queue of so many seconds is a backlog. Its cell cannot wait to be sure, so its load is its pace.
+const BACKLOG_S: f64 = 7.0;
 /// Beside its load, a cell asks for the cores that would clear its queue in so many seconds. The
 /// queue includes running jobs, so with fewer, every cell of a full fleet wants more than there is.
 const CLEARING_S: f64 = 30.0;
@@ -76,7 +78,8 @@ impl Gauge {
         let load = follow(self.load, STEADILY_S, new);
         // When jobs arrive at random, the pace has a variance of load × job / 2τ.
         let chance = DEVIATIONS * (load.min(self.pace) * job / (2.0 * LATELY_S)).sqrt();
-        self.load = load.clamp(self.pace - chance, self.pace + chance);
+        let leeway = if queued > BACKLOG_S * self.busy { 0.0 } else { chance };
+        self.load = load.clamp(self.pace - leeway, self.pace + leeway);
         (self.busy, self.done) = (follow(self.busy, LATELY_S, done - self.done), done);
         Demand {
             wanted: (self.load + queued / CLEARING_S).min(GROWTH * self.busy).max(self.load),
