@@ -8,6 +8,7 @@
 //! each wire is a distance from the highest. That takes about two bytes a constraint.
 
 mod check;
+mod together;
 mod wires;
 
 use std::collections::HashMap;

@@ -3,6 +3,7 @@
 //! A variable's address is its index in the witness. Address 0 is circom's constant 1, which is
 //! never wired, so in a cell it means "unused". Public input `i` has address `i + 1`.
 
+mod abreast;
 mod block_file;
 mod builder;
 mod checker;
@@ -23,6 +24,7 @@ mod unused;
 mod witness;
 mod writer;
 
+pub use abreast::{Abreast, Integers};
 pub use block_file::{BlockFile, BlockWriter, Format};
 pub use builder::{Builder, CustomGate, Requirement, Table, Variable};
 pub use checker::{Cell, Constraint, Failure, signed};

@@ -83,6 +83,12 @@ impl Pinned {
         self.has_changed.load(Relaxed)
     }
 
+    /// Starts loading the fingerprint for this byte.
+    #[inline(always)]
+    pub fn prefetch(&self, at: usize) {
+        shardproof_kernels::prefetch(&self.fingerprints.0, at / BLOCK_BYTES);
+    }
+
     /// The bytes from `at` on, which must be in the file, unless they have changed.
     #[inline]
     pub fn word(&self, at: usize, last: &mut Block) -> Option<[u8; 32]> {

@@ -10,7 +10,7 @@ use std::{
 use ark_bn254::Fr;
 use ark_ff::{Field, PrimeField};
 use bytes::Bytes;
-use shardproof_kernels::map_file;
+use shardproof_kernels::{map_file, prefetch};
 
 use crate::{
     Error, Result,
@@ -168,6 +168,15 @@ impl Witness {
             };
             value.ok_or_else(|| Self::unreduced(address))
         }
+    }
+
+    /// Starts bringing these values into the processor's cache.
+    #[inline(always)]
+    pub(crate) fn prefetch(&self, addresses: Range<usize>) {
+        // A cache line holds two, and whole blocks are compared.
+        let lines = (addresses.start.saturating_sub(2)..addresses.end + 2).step_by(2);
+        lines.for_each(|address| prefetch(self.words(), address));
+        self.pinned.iter().for_each(|it| it.prefetch(32 * addresses.end));
     }
 
     /// Appends up to 32 values as they are [held](held_as). It is quicker than a reader.

@@ -6,21 +6,24 @@
 #![forbid(unsafe_code)]
 
 mod batch;
+mod chunk;
 mod values;
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, Mutex, Weak};
+use std::sync::{Arc, Mutex};
 use std::{num::NonZero, panic};
 
 use bytes::Bytes;
 use futures::{FutureExt, Stream, StreamExt, TryFutureExt, TryStreamExt, future::try_join, stream};
 use shardproof_circuit::{KeptConstraints, Witness};
+use shardproof_kernels::Kernel;
 use shardproof_protocol::api::{Flaw, SliceName};
-use shardproof_prover::{Carried, Cut, CutKey, Shard, SliceError, first_broken_constraint};
+use shardproof_prover::{Carried, Cut, CutKey, Group, Shard, SliceError, first_broken_constraint};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio::task::{JoinHandle, spawn_blocking};
 
-pub use values::{first_unreduced, public_inputs, stand_in_statement};
+use self::chunk::{Chunk, Turn};
+pub use self::values::{first_unreduced, public_inputs, stand_in_statement};
 
 /// A larger shard counts as several, so that the number of threads bounds memory too.
 const SHARD_BYTES_A_THREAD: u64 = 32 << 20;
@@ -97,48 +100,10 @@ impl Cutting {
     pub fn new(number: u16, witness: Witness) -> Arc<Self> {
         Arc::new(Self { number, witness, carried: Ok(Default::default()).into() })
     }
-
-    /// `earlier` ends when the chunk before has had its turn at the carried values, and dropping
-    /// `turn` ends this chunk's.
-    fn carried_to<E>(
-        &self,
-        shard: &Shard,
-        room: &Arc<Room>,
-        wanted: &Weak<()>,
-        earlier: oneshot::Receiver<()>,
-        turn: oneshot::Sender<()>,
-    ) -> Result<Carried, Stop<E>> {
-        let left = Carried::left_by(shard, &self.witness);
-        let _ = earlier.blocking_recv();
-        if wanted.strong_count() == 0 {
-            // Nobody is left to read it.
-            return Err(Stop::Outgrown { alone: false });
-        }
-        let mut held = self.carried.lock().expect("no holder panics");
-        let (carried, charge) = held.as_mut().map_err(|&mut alone| Stop::Outgrown { alone })?;
-        let absorbed = match left {
-            Some(left) => carried.extend(shard, left),
-            None => carried.absorb(shard, &self.witness),
-        };
-        absorbed.map_err(|error| self.flawed(error))?;
-        let charge = charge.get_or_insert_with(|| Charge { room: room.clone(), bytes: 0 });
-        let (before, bytes) = (charge.bytes, carried.memory_bytes());
-        if charge.set(bytes) > room.most && bytes > before {
-            let alone = bytes > room.most;
-            *held = Err(alone);
-            return Err(Stop::Outgrown { alone });
-        }
-        drop(turn);
-        Ok(carried.read_by(shard))
-    }
-
-    fn flawed<E>(&self, error: SliceError) -> Stop<E> {
-        Stop::Flawed { witness: self.number, flaw: flaw(error) }
-    }
 }
 
-/// What is done with a chunk of one witness, given its shard and whatever else was fetched with that.
-type Work<X, T> = fn(&Shard, &X, &Cutting, &Carried) -> Result<T, SliceError>;
+/// What is done with a chunk of some witnesses, given whatever was fetched with its shard.
+type Work<X, T, E> = fn(&Chunk, &X, Vec<Turn>) -> Result<Vec<T>, Stop<E>>;
 
 /// A number of threads, shared by all the witnesses that are being sliced.
 #[derive(Clone)]
@@ -204,9 +169,8 @@ impl Slicer {
         F: Future<Output = Result<Shard, E>> + Send + 'static,
     {
         let inputs = move |chunk| shard(chunk).map_ok(move |shard| (shard, chunk));
-        self.in_order(key, cuttings, chunks, inputs, |shard, &chunk, cutting, carried| {
-            let bytes = shardproof_prover::slice(shard, &cutting.witness, carried)?;
-            Ok(Slice { name: SliceName::of(chunk, cutting.number, &bytes), bytes: bytes.into() })
+        self.in_order(key, cuttings, chunks, inputs, |chunk, &number, turns| {
+            chunk.slices(number, turns)
         })
     }
 
@@ -235,9 +199,12 @@ impl Slicer {
         }
         let (cuttings, chunks) = (vec![Cutting::new(0, witness)], 0..key.chunks.len() as u32);
         let inputs = |chunk| try_join(shard(chunk), sources(chunk));
-        let search: Work<Bytes, _> = |shard, sources, cutting, carried| {
-            let sources = sources.as_chunks().0.iter().copied().map(u32::from_le_bytes);
-            Ok(first_broken_constraint(shard, &cutting.witness, carried, &Vec::from_iter(sources))?)
+        let search: Work<Bytes, _, _> = |chunk, sources, turns| {
+            let sources =
+                Vec::from_iter(sources.as_chunks().0.iter().copied().map(u32::from_le_bytes));
+            chunk.one_by_one(turns, |cutting, carried| {
+                Ok(first_broken_constraint(&chunk.shard, &cutting.witness, carried, &sources)?)
+            })
         };
         let mut firsts = self.in_order(key, cuttings, stream::iter(chunks), inputs, search).boxed();
         let mut first = None;
@@ -259,7 +226,7 @@ impl Slicer {
         cuttings: Vec<Arc<Cutting>>,
         chunks: impl Stream<Item = u32>,
         inputs: impl Fn(u32) -> F,
-        work: Work<X, T>,
+        work: Work<X, T, E>,
     ) -> impl Stream<Item = Result<T, Stop<E>>>
     where
         E: Send + 'static,
@@ -270,10 +237,15 @@ impl Slicer {
         let (slicer, threads, room) = (self.clone(), self.threads, self.room.clone());
         // It goes with the stream, and chunks that still wait for their turns then do nothing.
         let wanted = Arc::new(());
-        let more_slices = (cuttings.len() as u64 - 1) * key.max_slice_bytes();
+        let group = Group::most(Kernel::current(), &key.verifying.relation, cuttings.len());
+        let mut more_slices = (cuttings.len() as u64 - 1) * key.max_slice_bytes();
+        if group > 1 && self.waiting.is_none() {
+            // A group keeps few threads busy, so its slices count only as the memory that they take.
+            more_slices = 2 * more_slices / MEMORY_A_SHARD_BYTE;
+        }
         // A chunk's tally is held twice while it grows, and while it joins what is carried.
         let tally = 2 * Cut::of(&key).tally_bytes() / MEMORY_A_SHARD_BYTE;
-        // A few chunks keep all of an R1CS's constraints, so chunks alone would not fill the cores.
+        // A few chunks may keep all of an R1CS's constraints, so chunks alone would not fill the cores.
         // A share asks only for what its memory needs, or it would lose its reserved thread.
         let spread =
             if self.waiting.is_none() { cuttings.len() as u64 / WITNESSES_A_THREAD } else { 0 };
@@ -282,32 +254,34 @@ impl Slicer {
         let admitted = chunks.then(move |chunk| {
             let weight = (key.chunks[chunk as usize].shard_bytes + more_slices + tally)
                 .div_ceil(SHARD_BYTES_A_THREAD);
-            let counted = if weight == 1 { spread.div_ceil(THREADS_A_CORE) } else { spread };
+            let counted =
+                if weight == 1 || group > 1 { spread.div_ceil(THREADS_A_CORE) } else { spread };
             slicer.clone().take(weight.max(counted)).map(move |permit| (chunk, permit))
         });
         let mut latest: Vec<_> = cuttings.iter().map(|_| oneshot::channel().1).collect();
         let started = admitted.map(move |(chunk, permit)| {
             let queue_up = |(cutting, latest): (&Arc<Cutting>, _)| {
                 let (turn, next) = oneshot::channel();
-                (cutting.clone(), std::mem::replace(latest, next), turn)
+                Turn { cutting: cutting.clone(), earlier: std::mem::replace(latest, next), turn }
             };
             let turns: Vec<_> = cuttings.iter().zip(&mut latest).map(queue_up).collect();
             let (inputs, wanted) = (inputs(chunk), Arc::downgrade(&wanted));
             let (threads, room) = (permit.0.num_permits().max(spread as usize), room.clone());
             let work = async move {
                 let (shard, more) = inputs.await.map_err(Stop::Other)?;
-                let slice = move |(cutting, earlier, turn): (Arc<Cutting>, _, _)| {
-                    let carried = cutting.carried_to(&shard, &room, &wanted, earlier, turn)?;
-                    work(&shard, &more, &cutting, &carried).map_err(|error| cutting.flawed(error))
-                };
-                blocking(move || on_threads(threads, turns, slice).collect::<Result<Vec<_>, _>>())
+                let (count, mut turns) = (turns.len().div_ceil(group), turns.into_iter());
+                let groups =
+                    Vec::from_iter((0..count).map(|_| turns.by_ref().take(group).collect()));
+                let chunk = Chunk { shard, room, wanted, threads: (threads / count).max(1) };
+                let each = move |turns| work(&chunk, &more, turns);
+                blocking(move || on_threads(threads, groups, each).collect::<Result<Vec<_>, _>>())
                     .await
             };
             // The permit lasts until the slice is handed over, which bounds finished slices too.
             joined(tokio::spawn(work.map(|slices| (slices, permit))))
         });
         let chunks = started.buffered(threads as usize).map(|(slices, _permit)| slices);
-        chunks.map_ok(|slices| stream::iter(slices).map(Ok)).try_flatten()
+        chunks.map_ok(|slices| stream::iter(slices).flat_map(stream::iter).map(Ok)).try_flatten()
     }
 }
 

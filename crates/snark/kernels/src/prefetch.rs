@@ -3,7 +3,7 @@
 
 /// Starts loading the cache line of `items[index]`. An index out of range does no harm.
 #[inline(always)]
-pub(crate) fn prefetch<T>(items: &[T], index: usize) {
+pub fn prefetch<T>(items: &[T], index: usize) {
     let _address = items.as_ptr().wrapping_add(index);
     #[cfg(target_arch = "x86_64")]
     {

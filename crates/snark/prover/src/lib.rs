@@ -78,4 +78,6 @@ pub use price::{Cut, Excess, MAX_CHUNK_BYTES, MAX_LOG_CHUNK, MAX_SLICE_BYTES, Pr
 pub use query::{Query, Step};
 pub use schedule::Schedule;
 pub use shard::Shard;
-pub use slicer::{Carried, Left, SliceError, first_broken_constraint, slice, slice_in_order};
+pub use slicer::{
+    Carried, Group, Left, SliceError, first_broken_constraint, slice, slice_in_order,
+};

@@ -31,13 +31,9 @@ pub(crate) fn max_bytes(values: u64) -> u64 {
 
 impl Slice {
     pub fn to_bytes(&self) -> Vec<u8> {
-        let mut out = MAGIC.to_vec();
-        pack(&mut out, &self.values);
-        if !self.exceptions.is_empty() {
-            out.extend((self.exceptions.len() as u32).to_le_bytes());
-            pack(&mut out, &self.exceptions);
-        }
-        out
+        let mut list = List::of_values(self.values.len());
+        self.values.iter().for_each(|&value| list.push(value));
+        list.finish(&self.exceptions)
     }
 
     /// `None` unless it holds exactly `count` values, and at most so many exceptions.
@@ -53,18 +49,51 @@ impl Slice {
     }
 }
 
-fn pack(out: &mut Vec<u8>, values: &[Fr]) {
-    let tags = out.len();
-    out.resize(tags + values.len().div_ceil(4), 0);
-    for (index, &value) in values.iter().enumerate() {
-        let tag = if value == Fr::ZERO {
-            ZERO
-        } else if value == Fr::ONE {
-            ONE
-        } else {
-            write_number(out, value.into_bigint())
+/// A slice whose last list is being written.
+pub(crate) struct List {
+    out: Vec<u8>,
+    /// The place of the next tag, in quarters of a byte.
+    next_tag: usize,
+}
+
+impl List {
+    /// Begins a slice, for which exactly so many values will be pushed.
+    pub fn of_values(count: usize) -> Self {
+        Self::after(MAGIC.to_vec(), count)
+    }
+
+    fn after(mut out: Vec<u8>, count: usize) -> Self {
+        let tags = out.len();
+        out.resize(tags + count.div_ceil(4), 0);
+        Self { out, next_tag: 4 * tags }
+    }
+
+    pub fn push(&mut self, value: Fr) {
+        self.push_number(match value {
+            _ if value == Fr::ZERO => BigInt::zero(),
+            _ if value == Fr::ONE => BigInt::one(),
+            _ => value.into_bigint(),
+        });
+    }
+
+    /// It must be below the modulus.
+    #[inline(always)]
+    pub fn push_number(&mut self, number: BigInt<4>) {
+        let tag = match number.0 {
+            [bit @ (0 | 1), 0, 0, 0] => [ZERO, ONE][bit as usize],
+            _ => write_number(&mut self.out, number),
         };
-        out[tags + index / 4] |= tag << (index % 4 * 2);
+        self.out[self.next_tag / 4] |= tag << (self.next_tag % 4 * 2);
+        self.next_tag += 1;
+    }
+
+    pub fn finish(mut self, exceptions: &[Fr]) -> Vec<u8> {
+        if !exceptions.is_empty() {
+            self.out.extend((exceptions.len() as u32).to_le_bytes());
+            self = Self::after(self.out, exceptions.len());
+            exceptions.iter().for_each(|&value| self.push(value));
+        }
+        self.out
     }
 }
 

@@ -4,6 +4,8 @@
 //!
 //! A circuit that keeps its R1CS has that checked in place of its gates, which follow from it.
 
+mod group;
+
 use std::borrow::Borrow;
 use std::collections::HashMap;
 
@@ -12,6 +14,7 @@ use rayon::prelude::*;
 use shardproof_circuit::{Cell, Constraint, Error, Failure, KeptConstraints, Witness};
 use shardproof_verifier::Fr;
 
+pub use self::group::Group;
 use crate::derivation::run;
 use crate::needs::Needs;
 use crate::packing::Slice;

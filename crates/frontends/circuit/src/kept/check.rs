@@ -22,23 +22,23 @@ const SHOWN_WIRES: usize = 12;
 const CLASSES: usize = 128;
 
 /// One run's constraints.
-struct Unpacked {
-    coefficients: Vec<Fr>,
+pub(super) struct Unpacked {
+    pub coefficients: Vec<Fr>,
     /// The same, where they are small.
-    integers: Vec<i64>,
+    pub integers: Vec<i64>,
     /// Of all shapes: a wire's distance, and the number of its coefficient.
-    terms: Vec<(u32, u32)>,
-    shapes: Vec<Shape>,
+    pub terms: Vec<(u32, u32)>,
+    pub shapes: Vec<Shape>,
     /// Each constraint's shape.
-    order: Vec<u32>,
+    pub order: Vec<u32>,
 }
 
-struct Shape {
-    wire_step: i32,
-    number_step: i32,
+pub(super) struct Shape {
+    pub wire_step: i32,
+    pub number_step: i32,
     /// Where each side's terms begin, and where the last end.
-    bounds: [u32; 4],
-    has_integers: bool,
+    pub bounds: [u32; 4],
+    pub has_integers: bool,
 }
 
 /// A shape at one place in the witness.
@@ -61,7 +61,7 @@ fn class([a, b, c, end]: [u32; 4]) -> usize {
     ((b - a).min(3) << 5 | (c - b).min(3) << 3 | (end - c).min(7)) as usize
 }
 
-fn wire_at(highest: u32, distance: u32) -> u32 {
+pub(super) fn wire_at(highest: u32, distance: u32) -> u32 {
     distance.checked_sub(1).map_or(0, |below| highest.saturating_sub(below))
 }
 
@@ -82,7 +82,7 @@ impl KeptConstraints {
         Ok(Some((number, Failure { row, constraint, fixed: Vec::new(), cells })))
     }
 
-    fn unpack(&self) -> Option<Unpacked> {
+    pub(super) fn unpack(&self) -> Option<Unpacked> {
         let from = &mut postcard::Deserializer::from_bytes(&self.packed);
         let written = Vec::<[u8; 32]>::deserialize(&mut *from).ok()?;
         let coefficients = UNITS.map(Some).into_iter().chain(written.iter().map(scalar_from_bytes));
@@ -238,7 +238,15 @@ mod tests {
     }
 
     fn broken(kept: &KeptConstraints, values: &[Fr]) -> Option<u32> {
-        kept.first_broken(&Witness::from_values(values), 0).unwrap().map(|it| it.0)
+        let witness = Witness::from_values(values);
+        let first = kept.first_broken(&witness, 0).unwrap().map(|it| it.0);
+        // Zeros satisfy all the constraints of these tests.
+        let zeros = Witness::from_values(&vec![0.into(); values.len()]);
+        for kernel in Kernel::available() {
+            let all = [&zeros, &zeros, &witness, &zeros];
+            assert_eq!(kept.hold_for_all(kernel, &all), first.is_none(), "{kernel:?}");
+        }
+        first
     }
 
     /// `k·x · k·x = y`, where `y` is right, or is what an overflow would give.
@@ -286,7 +294,10 @@ mod tests {
             std::fs::write(&file, &bytes).unwrap();
             let witness = Witness::open_pinned(&file, Fingerprints::of(&bytes)).unwrap();
             assert!(kept.first_broken(&witness, 0).unwrap().is_none());
+            assert!(kept.hold_for_all(Kernel::current(), &[&witness]));
             file.as_file().write_all_at(&[0], Witness::file_bytes(wire)).unwrap();
+            let again = Witness::open_pinned(&file, Fingerprints::of(&bytes)).unwrap();
+            assert!(!kept.hold_for_all(Kernel::current(), &[&again]) && again.has_changed());
             assert!(kept.first_broken(&witness, 0).is_err() && witness.has_changed());
         }
     }

@@ -7,7 +7,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use shardproof_circuit::Witness;
 use shardproof_circuit::generate::{Generator, Kind};
 use shardproof_prover::Shard;
-use shardproof_prover::fixture::{Fixture, custom};
+use shardproof_prover::fixture::{Fixture, custom, kept};
 use shardproof_slicing::{Cutting, Slicer, Stop};
 use tokio::time::timeout;
 
@@ -65,4 +65,29 @@ async fn looking_for_an_earlier_flaw_waits_for_no_thread_of_the_batch_that_stopp
     let mut slices = slicer.batch(&cut.key, (0, &witnesses), ready, shard);
     let first = timeout(Duration::from_secs(300), slices.next()).await;
     assert!(matches!(first, Ok(Some(Err(Stop::Flawed { witness: 63, .. })))));
+}
+
+#[tokio::test]
+async fn a_batch_in_groups_has_each_witnesss_slices_or_its_first_flaw() {
+    let (circuit, mut witnesses) = kept::circuit(20, 35);
+    let cut = Fixture::new(&circuit, &witnesses[0], 5);
+    let shard = |chunk: u32| ready(Shard::from_bytes(&cut.shards[chunk as usize]).map_err(drop));
+    let slicer = Slicer::new(4.try_into().unwrap());
+    let names = async |first: u16, all: &[Witness]| {
+        let slices = slicer.batch(&cut.key, (first, all), ready, shard);
+        slices.map_ok(|it| it.name).try_collect::<Vec<_>>().await
+    };
+    let together = names(0, &witnesses).await.unwrap();
+    for (number, one) in (0..).zip(witnesses.chunks(1)) {
+        let own = together.iter().filter(|it| it.witness == number);
+        assert!(own.eq(&names(number, one).await.unwrap()));
+    }
+    // Each is in an earlier witness than the last, and in a later chunk.
+    for (wrong, wire) in [(33, 2), (20, 3), (17, circuit.witness_len() - 1)] {
+        let mut file = witnesses[wrong].to_bytes();
+        file[Witness::file_bytes(wire) as usize] ^= 2;
+        witnesses[wrong] = Witness::from_bytes(file).unwrap();
+        let alone = names(wrong as u16, &witnesses[wrong..=wrong]).await.unwrap_err();
+        assert_eq!(format!("{:?}", names(0, &witnesses).await.unwrap_err()), format!("{alone:?}"));
+    }
 }

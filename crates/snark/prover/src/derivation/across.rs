@@ -10,8 +10,8 @@ use ark_ff::AdditiveGroup;
 use shardproof_kernels::{Kernel, MAX_LANES, Packed, Pass, checkpoint, invert_all};
 use shardproof_verifier::Fr;
 
-use super::Method;
 use super::solver::Solver;
+use super::{Derivation, Method, Step};
 use crate::Shard;
 use crate::packing::Slice;
 use crate::program::{Machine, Program};
@@ -30,19 +30,22 @@ pub(crate) struct Across<'a> {
 impl<'a> Across<'a> {
     /// `None` if that would take too many programs.
     pub fn new(shard: &'a Shard) -> Option<Self> {
-        let (derivation, solver) = (&shard.derivation, Solver::new(&shard.relation));
+        Self::of(shard, &shard.derivation, &shard.derivation.steps)
+    }
+
+    /// The same for some `steps` of either of the shard's derivations. They are only for [`Self::step`].
+    pub fn of(shard: &'a Shard, derivation: &Derivation, steps: &[Step]) -> Option<Self> {
+        let solver = Solver::new(&shard.relation);
         let size = shard.relation.polynomials().nodes().len()
             + shard.columns.fixed
             + shard.columns.cells();
         let used = |kind| Vec::from_iter(shard.kind(kind).iter().map(|value| *value != Fr::ZERO));
-        let mut firsts = HashMap::new();
-        let alike = Vec::from_iter(
-            (0..shard.kind_count()).map(|kind| *firsts.entry(used(kind)).or_insert(kind)),
-        );
-
+        let (mut firsts, mut alike) = (HashMap::new(), vec![None; shard.kind_count()]);
         let (mut numbers, mut programs, mut of_step) = (HashMap::new(), Vec::new(), Vec::new());
-        for &step in &derivation.steps {
-            let kind = alike[shard.kinds[step.row as usize] as usize];
+        for &step in steps {
+            let kind = shard.kinds[step.row as usize] as usize;
+            let kind =
+                *alike[kind].get_or_insert_with(|| *firsts.entry(used(kind)).or_insert(kind));
             of_step.push(*numbers.entry((kind, step.method)).or_insert_with(|| {
                 let used = used(kind);
                 let program = solver.program(derivation.method(step), |column| used[column]);
@@ -70,10 +73,7 @@ impl Pass for Derive<'_> {
 
     #[inline(always)]
     fn run<P: Packed>(self) -> Self::Output {
-        let (mut machines, mut all) = (Vec::new(), Vec::new());
-        for (program, _) in &self.across.programs {
-            machines.push(Machine::new(program, P::splat));
-        }
+        let (mut machines, mut all) = (self.across.machines::<P>(), Vec::new());
         for slices in self.slices.chunks(P::LANES) {
             let values = self.across.run(&mut machines, slices)?;
             let (first, mut elements) = (all.len(), [Fr::ZERO; MAX_LANES]);
@@ -88,6 +88,32 @@ impl Pass for Derive<'_> {
 }
 
 impl Across<'_> {
+    /// One for each program.
+    #[inline(always)]
+    pub fn machines<P: Packed>(&self) -> Vec<Machine<P>> {
+        let mut machines = Vec::new();
+        for (program, _) in &self.programs {
+            machines.push(Machine::new(program, P::splat));
+        }
+        machines
+    }
+
+    /// Runs the `step` that has this `index`. `row` has room for its fixed values, and then its cells.
+    #[inline(always)]
+    pub fn step<'m, P: Packed>(
+        &self,
+        machines: &'m mut [Machine<P>],
+        (index, step): (usize, Step),
+        row: &mut [P],
+    ) -> &'m Machine<P> {
+        let (program, fixed) = (self.of_step[index], self.shard.fixed(step.row as usize));
+        for &column in &self.programs[program].1 {
+            row[column] = P::splat(fixed[column]);
+        }
+        machines[program].run(row);
+        &machines[program]
+    }
+
     /// Spare elements repeat the last witness.
     #[inline(always)]
     fn run<P: Packed>(&self, machines: &mut [Machine<P>], slices: &[Slice]) -> Option<Vec<P>> {
@@ -101,20 +127,16 @@ impl Across<'_> {
         let mut waiting =
             Divisions { positions: Vec::new(), slopes: Vec::new(), has: vec![false; values.len()] };
         let mut row = vec![P::zero(); shard.columns.fixed + shard.columns.cells()];
-        for (&step, &program) in derivation.steps.iter().zip(&self.of_step) {
+        for (index, &step) in derivation.steps.iter().enumerate() {
             checkpoint();
-            let (fixed, cells) = (shard.fixed(step.row as usize), shard.cells(step.row as usize));
+            let cells = shard.cells(step.row as usize);
             if cells.iter().any(|&at| waiting.has[at as usize]) {
                 waiting.finish(&mut values);
             }
-            for &column in &self.programs[program].1 {
-                row[column] = P::splat(fixed[column]);
-            }
-            for (input, &at) in row[fixed.len()..].iter_mut().zip(cells) {
+            for (input, &at) in row[shard.columns.fixed..].iter_mut().zip(cells) {
                 *input = values[at as usize];
             }
-            let machine = &mut machines[program];
-            machine.run(&row);
+            let machine = self.step(machines, (index, step), &mut row);
             for (index, position) in derivation.outputs(shard, step).enumerate() {
                 values[position] = machine.output(index, &row);
                 if let Method::Division(_) = derivation.method(step) {

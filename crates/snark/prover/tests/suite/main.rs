@@ -6,6 +6,7 @@ mod codecs;
 mod commitment;
 mod derivation;
 mod examiner;
+mod groups;
 mod hostile;
 mod keys;
 mod localization;
