@@ -193,4 +193,4 @@ The versions ran in turn, three times, with four batches each time. The slices a
 
 So `payments` meets 0.6 s in the median and just misses 3 core-seconds. `sha256` misses both. The last row lets a tenant hold four times as many small chunks in memory, which we did not measure. A coordinator's threads are as before.
 
-**What is left** is five and fourteen times the roofline. A quarter to a third is finding each term's value and coefficient, which is the same for all witnesses. A vector with one witness in each lane would share that, and the decoding of the constraints, which is 7 to 10%.
+**What is left** is five and fourteen times the roofline. A quarter to a third is finding each term's value and coefficient, which is the same for all witnesses. [A vector with one witness in each lane](witnesses-abreast.md) now shares that, and the decoding of the constraints, which is 7 to 10%.
