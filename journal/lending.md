@@ -84,6 +84,26 @@ The queue includes the jobs that are running. Cleared in 10 s, it made even a co
 We chose 30 s, though the gain in use is within the noise. The cold cells' slowest job rose from 14 s to 22. At `--workers 48 --load 0.7 --phase-s 25`, 10 s followed in 5 and 7 s, and 40 s in 7 and 8.
 **The second move is still not followed within 15 s,** for which the cell needs 41 workers. At full load the first cell's backlog never clears by itself, so workers could follow sooner only by leaving those older jobs to wait.
 
+## Chance is not a change
+
+In [the target's run](the-target.md#the-fifth-question), a steady load moved 2,045 workers in five minutes, seven times as many as churn replaced. Four seconds hold about ten of a cell's jobs, so their mean varies by a quarter, and the shares followed it.
+
+The load is now a mean over 30 s, held within two standard deviations of the mean over 4 s. With a backlog it is the short mean, as before.
+The first two columns are from `workers_follow_a_change_of_load_and_not_chance`, where moves are instant and nothing queues. The others are from `simulate-lending --workers 128`.
+The swing had `--phase-s 40 --load 0.7`, and seeds 0 and 1. The steady run had `--phase-s 60 --load 0.45 --hot 0.25 --chunks 8 --trouble cold`. All are of the second phase.
+
+| the load is | moves in a steady 300 s | workers 10 s after a jump to 300 cores | swing: followed in | its hot cell's median | steady: moves | its worst cell's median |
+|---|---:|---:|---|---|---:|---:|
+| the mean over 4 s | 6,161 | 447 | 14, 13 s | 15.1, 15.5 s | 242 | 12.1 s |
+| over 10 s | 1,710 | 341 | | | | |
+| over 30 s | 272 | 190 | | | | |
+| over 30 s, within one deviation | | | 16, 17 s | 15.8, 18.6 s | 53 | 10.0 s |
+| over 60 s, within two (74151c3c) | 338 | 359 | 22, 19 s | 17.5, 19.5 s | 6 | 9.4 s |
+| **over 30 s, within two, but for a backlog of 7 s** | 400 | 362 | 16, 14 s | 16.1, 17.7 s | 9 | 9.1 s |
+| the same, with 4 s | | | 16, 15 s | 16.6, 18.0 s | 57 | 11.7 s |
+
+The price is that a swing is followed a second or two later, which is past the aim of 15 s in one of the two seeds. The other cells' medians in it fell from 9 to 14 s, to 6 to 10.
+
 ## On real processes
 
 [The commands](../docs/cells.md#figures) ran on 32 cores of a Zen 3, with the stores in memory and `--yardstick-runs 0`. In each run that ended, every proof verified and nobody was convicted.

@@ -150,3 +150,15 @@ The runs of the last three questions took 725 core-hours.
 
 **Why does a request cost the core thread ten times as much on separate machines as on one?** The records hold only its wall time, which may be work, waking other threads, or waiting for a core.
 One cell with the busiest cell's load can answer, under a profiler: 3.9 batches a second on 208 workers.
+
+**It was mostly waiting for a core.** 9e9e329 ran on hosts that were not crowded, with twelve tenants, 39 chunks, the same faults of workers, and no kill. All 390 proofs verified.
+
+| | the busiest cell of the fifth question | this cell |
+|---|---:|---:|
+| Median | 10.4 s | 4.8 s |
+| Within 10 s | 44% | 99.7% |
+| Between barriers | 3.4 s | 0.7 s |
+| The core thread, for a request | 0.4 ms | 0.14 ms, and 0.2 under the profiler |
+
+The two differ in [lending](lending.md#chance-is-not-a-change) too, which the lone cell lacks. Our guess that the leader's code had to change was wrong for such hosts. But nobody chooses a rented host, so the leader needs headroom.
+It used 3.2 cores, or 0.8 core-seconds a job. A fifth of that was switching and waking threads, and a seventh was the allocator. The run took 29 core-hours.
