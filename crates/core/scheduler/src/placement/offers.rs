@@ -45,8 +45,7 @@ impl Scheduler {
                 candidates.retain(is_warm);
             }
         }
-        let is_known =
-            |it: &Worker| it.is_proven() || it.part(id).is_some_and(|part| part.has_answered);
+        let is_known = |it: &Worker| it.is_known_to(id);
         let has_known = candidates.iter().any(|(_, it)| is_known(it));
         candidates.retain(|(_, it)| is_known(it) == has_known && is_considered(it));
         let offers = candidates.into_iter().map(|(at, it)| self.offer(run, chunk, at, it));
