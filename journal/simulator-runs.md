@@ -14,6 +14,4 @@ Ten failed. Replay one with `shardproof-lab simulate --seeds 1 --first SEED` and
 | 185090609, 301173872, 301173845 | `--stacked --cells 3` | 59, 58 and 495 s late |
 | 1000300953904, 1000301073876 | `--stacked --cells 3` | 199 and 162 s late |
 
-The late ones kept every other promise. We did not trace them; [earlier ones](bugs/late-seeds.md) had two causes.
-
-In the first two, the logs end with a damaged key that nobody mends, and a doubt that waits for it. The service pauses such a circuit on purpose. We have not established whether the job or the simulated tenant is at fault, and their records were not checked.
+The late ones kept every other promise. The first three had [one cause](bugs/benched-worker-holds-a-job.md), which is fixed. The others had [three](bugs/late-seeds.md#eleven-late-seeds-on-9e9e329c), of which one is open.

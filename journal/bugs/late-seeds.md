@@ -25,6 +25,40 @@ Of 3,400 fresh seeds in seven modes, 700 of them with those changes, one was lat
 
 We had hoped that these would shorten the tail, and they did not. Of 300 seeds from 71000000 with `--stacked --cells 3`, ten took over 150 s before them, and ten afterwards.
 
+## Eleven late seeds on 9e9e329c
+
+These are the last three above, and [eight more](../simulator-runs.md). With `SHARDPROOF_LOG=shardproof_lab=debug` the simulator logs each machine's habits and each request, which showed four causes.
+The table has the second of each seed's last request. The limit is a little over 300.
+
+| seed | cause | 9e9e329c | with the first fix below | with both |
+|---:|---|---:|---:|---:|
+| 301206277 | [a benched worker](benched-worker-holds-a-job.md) | 489 | passes | passes |
+| 301173845 | one copy at a time, and turns | 791 | 300 | 241 |
+| 51642670 | the same | 561 | 306 | 300 |
+| 1000301073876 | the same | 458 | 255 | 245 |
+| 301173872 | the same | 351 | 184 | 139 |
+| 1000300953904 | the same | 491 | **304** | **44 s late** |
+| 1000301070934 | turns | 369 | 247 | 247 |
+| 393889738 | turns | 407 | **377** | **80 s late** |
+| 185090609 | colluders beside a foreign witness | 361 | 254 | 181 |
+| 408672872 | the same | 335 | 335 | 274 |
+| 301088203 | the same | 326 | 320 | 206 |
+
+Any change moves a seed, so a single row proves little. Seed 1000301070934 passes by luck. Each cause has a test that forces it.
+
+**A lone slow worker got a sitter's chunks one at a time.** A worker held one copy of a run, and no hedge while it was late. So a barrier of 15 chunks took 150 s at a worker that holds each answer for 10.
+Requests that have waited eight allowances now queue together at a worker who has answered for the run. The last column also lets them queue at any proven worker, which saves one wait whenever it comes from another cell.
+The test is `a_lone_worker_far_beyond_the_limits_…` in the scheduler's `backstop.rs`.
+
+**Liars kept a foreign witness from showing.** A job failed as `inconsistent_witness` only after an attempt with no lie, which was the last of 16. Its tenant then sent the right witness, and the colluders began again.
+But such a witness shows in every attempt: the helper sums do not cancel. If no lie that blame has found explains that, the leader now computes each chunk's sums, which takes no MSM. If all are true, the job fails.
+That rests on no worker's word, since a consistent witness's sums cancel under any challenges. The test is `it_fails_in_two_attempts_beside_endless_liars_…` in `accountable`'s `blame.rs`.
+
+| also weighed | why not |
+|---|---|
+| A constant limit on attempts | Ten small liars could then make the leader compute any proof. |
+| Ask no new key after a failed proof | Placement avoids those already. Enforcing it under the simulator's rigged placement would only blunt the test of the bound. |
+
 ## Still open
 
 **Cells take turns at a lone worker.** `just-late` holds each answer a fifth longer than the last, up to 10 s, until a request is cancelled. With no second worker, none ever is. It holds any number of answers at once, so in one cell all jobs share each wait.
@@ -36,4 +70,4 @@ With three cells, each pays its own 10 s a barrier. In seed 393889738 the worker
 | Withdraw a very late request, and ask the same worker again | This rogue would retreat, but an honest slow worker would lose its work. Not built. |
 | The leader answers very late requests | It would hide every bug that loses a request. Not built. |
 
-**The bound on attempts does not fit into 300 s three times over.** In seed 408672872 a job takes 16 attempts of 4 to 20 s, as [the bound](../../docs/scheduling.md#the-bound-on-lies) allows. Three jobs have a foreign witness, which shows only in the last attempt, and their batches then start again.
+A cell could also keep the worker until all its running jobs have ended. By the trace of seed 393889738 that would still leave it late, and it makes the other cells wait longer. Not built.

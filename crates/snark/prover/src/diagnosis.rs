@@ -37,6 +37,7 @@ pub struct Test {
 enum Scope {
     Columns,
     WholeAnswer,
+    HelperSums,
 }
 
 /// Runs the checks that need no chunk's inputs, on the whole history of an attempt.
@@ -87,6 +88,12 @@ pub fn helper_sums_cancel(
 }
 
 impl Test {
+    /// Of the sums in this answer to the query for the helpers.
+    pub fn of_sums(key: &CutKey, array: Array, chunk: u32, query: Query, answer: Answer) -> Self {
+        let row = RowSize::new(&key.verifying.relation, array.layout());
+        Self { place: array.place(chunk), row, query, answer, scope: Scope::HelperSums }
+    }
+
     /// Whoever answers this again, and agrees, has done the test.
     pub fn query(&self) -> &Query {
         &self.query
@@ -98,6 +105,7 @@ impl Test {
         match self.scope {
             Scope::Columns => Footprint::evaluation(size, self.row),
             Scope::WholeAnswer => Footprint::replay(size, self.row, self.query.reads()),
+            Scope::HelperSums => Footprint::replay(size, self.row, InputKind::OF_CHUNK),
         }
     }
 
@@ -111,6 +119,12 @@ impl Test {
         Ok(match self.scope {
             Scope::Columns => has_true_columns(&self.query, &self.answer, &mut truth),
             Scope::WholeAnswer => truth.answer(&self.query, None) == self.answer,
+            Scope::HelperSums => {
+                let Query::Helper { wiring, rho } = &self.query else { return Ok(false) };
+                let helpers = truth.helpers(wiring, rho)?;
+                let sums = helpers.iter().map(|column| column.iter().sum::<Fr>());
+                sums.eq(self.answer.scalars().iter().copied())
+            }
         })
     }
 }

@@ -333,6 +333,29 @@ fn a_statement_that_the_witness_does_not_fit_fails_and_blames_nobody() {
     assert_eq!((bench.run(script), bench.convicts.len()), (Err(Failure::Inconsistent), 0));
 }
 
+/// In each attempt a fresh key answers for every chunk, which are too many to replay.
+#[test]
+fn it_fails_in_two_attempts_beside_endless_liars_who_cannot_make_a_true_witness_pass_for_it() {
+    for is_consistent in [false, true] {
+        let mut bench = Bench::new();
+        bench.assignment.public[0] += shardproof_verifier::Fr::from(!is_consistent);
+        let end = bench.run(|turn| {
+            let liar = 10 + turn.attempt as u8;
+            match (turn.barrier, turn.chunk) {
+                _ if is_consistent && turn.attempt > 3 => (HONEST, Says::Truth),
+                (at, 0) if at == 2 + turn.attempt as usize => turn.by(liar, Says::Garbage),
+                (_, chunk) if is_consistent && chunk == CHUNKS / 2 => {
+                    turn.by(liar, Says::OtherWitness)
+                }
+                _ => turn.by(liar, Says::Truth),
+            }
+        });
+        let expected = if is_consistent { (Ok(()), 4) } else { (Err(Failure::Inconsistent), 2) };
+        assert_eq!((end, bench.journal().attempt()), expected);
+        assert!(bench.convicts.len() >= 2 && !bench.convicts.contains(&address(HONEST)));
+    }
+}
+
 #[test]
 fn work_that_a_lie_wasted_is_vouched_for_unless_its_chunk_was_a_suspect() {
     let mut bench = Bench::new();
