@@ -255,7 +255,8 @@ impl Scheduler {
         let most_chunks = MOST_CHUNKS.min(CHUNKS_A_WORKER * census.pool_size(0));
         let all = if turn < LINE { ahead } else { books.total };
         let is_full = all.jobs >= RUNS_A_TENANT && (is_behind || all.chunks >= most_chunks);
+        let is_beyond_bucket = self.easings().is_some_and(|it| all.jobs >= RUNS_A_TENANT << it);
         let has_memory = ahead.rows < threads * ROWS_A_THREAD || ahead.jobs < 2;
-        !is_full && has_memory && is_within(LOW_WATER + books.tide.0)
+        !is_full && !is_beyond_bucket && has_memory && is_within(LOW_WATER + books.tide.0)
     }
 }

@@ -179,6 +179,7 @@ impl Scheduler {
     pub(crate) fn spent(&self, more: u64) -> f64 {
         let budget =
             LEAST_BUDGET.max(BUDGET_A_WORKER * self.fleet.census.pool_size(usize::MAX) as u64);
+        let budget = budget >> self.budget_halvings();
         if self.is_thrifty() { (self.downloads.bytes + more) as f64 / budget as f64 } else { 0.0 }
     }
 

@@ -133,3 +133,18 @@ fn workers_who_spend_the_budget_and_fetch_nothing_cannot_hold_a_new_circuit() {
     let time = store.prove(0..4);
     assert!(time < 60 * SECOND, "{time}");
 }
+
+#[test]
+fn slow_marks_hold_back_keys_and_one_stall_does_not() {
+    let most_at_once = |slow_marks| {
+        let mut store = Store::new(8, 56);
+        (0..slow_marks).for_each(|_| store.rig.scheduler.note_mark(60 * SECOND, 20 * MILLISECOND));
+        let is_strained = store.rig.scheduler.is_strained();
+        store.prove(0..80);
+        store.rig.wait(20 * SECOND);
+        assert_eq!(store.rig.scheduler.uploads_ahead("tenant-0"), None, "the strain lasts");
+        (is_strained, store.most_at_once)
+    };
+    let (stalled, strained) = (most_at_once(1), most_at_once(3));
+    assert!(!stalled.0 && strained.0 && 2 * strained.1 <= stalled.1, "{stalled:?} {strained:?}");
+}

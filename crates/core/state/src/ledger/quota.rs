@@ -196,6 +196,21 @@ impl Ledger {
             .retry_after((wait / 1000).clamp(200, 30_000)))
     }
 
+    /// How many batches lie between the tenant's first that has not begun, and this one. It is zero
+    /// for one that is answered at once: it has a job or an upload, or the queue has no room for it.
+    pub fn unbegun_before(&self, name: &str, batch: u64) -> u64 {
+        let Some(tenant) = self.tenants.get(name) else { return 0 };
+        let has_begun = |job: &JobRecord| job.run().is_none_or(|run| self.admitted.contains(&run));
+        let first =
+            (tenant.next_batch..batch).find(|it| !tenant.jobs.get(it).is_some_and(has_begun));
+        let must_wait = |_: &u64| {
+            !tenant.jobs.contains_key(&batch)
+                && self.check_window(name, batch).and(self.check_queue(name, batch)).is_ok()
+                && self.uploads_of(name).iter().all(|(_, upload)| upload.batch != batch)
+        };
+        first.filter(must_wait).map_or(0, |first| batch - first)
+    }
+
     /// Whether one more batch would be let in, if nothing made way for it.
     pub(super) fn check_room(
         &self,

@@ -9,6 +9,7 @@ use shardproof_protocol::api::{CalculatorInfo, JobStatus};
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 use super::body::{Binary, JsonBody, JsonText};
+use super::pacing::PacedTenant;
 use super::{Api, auth::Tenant, error::Answer, uploads::Batch};
 use crate::intake::Incoming;
 
@@ -76,7 +77,7 @@ async fn get_calculator_file(
     responses((status = OK, body = JobStatus, description = "Acknowledged")))]
 async fn submit_inputs(
     State(api): State<Api>,
-    Tenant(tenant): Tenant,
+    PacedTenant(tenant): PacedTenant,
     Path(batch): Path<u64>,
     Query(Batch { circuit, deadline_s }): Query<Batch>,
     JsonText(json, memory): JsonText,
@@ -106,7 +107,7 @@ struct StatedInputs {
     responses((status = OK, body = JobStatus, description = "Acknowledged")))]
 async fn submit_stated_inputs(
     State(api): State<Api>,
-    Tenant(tenant): Tenant,
+    PacedTenant(tenant): PacedTenant,
     Path(batch): Path<u64>,
     Query(Batch { circuit, deadline_s }): Query<Batch>,
     JsonBody(StatedInputs { public, inputs }, memory): JsonBody<StatedInputs>,

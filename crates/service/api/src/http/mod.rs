@@ -20,6 +20,7 @@ mod listener;
 mod marks;
 mod metrics;
 mod openapi;
+mod pacing;
 mod parameters;
 mod poll;
 mod routing;

@@ -51,7 +51,7 @@ use registrar::Registrar;
 pub use setups::Setups;
 use spool::Spools;
 use upload::Progress;
-use window::Window;
+pub use window::Window;
 
 /// Beyond so many the stalest is forgotten, and its slices are read back if it is used again.
 const UPLOADS_A_TENANT: usize = 256;

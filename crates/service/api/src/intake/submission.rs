@@ -25,6 +25,7 @@ impl Intake {
     pub async fn open_upload(&self, tenant: &str, new: NewUpload) -> Result<Submission, ApiError> {
         let leader = self.node.leader()?;
         let key = leader.circuit(tenant, new.circuit).await?;
+        leader.await_bucket(tenant, new.batch).await?;
         if let Some(unstated) = Unstated::if_unreduced(&new, &key) {
             return self.fail_unstated(&leader, tenant, key, unstated).await.map(Submission::Job);
         }

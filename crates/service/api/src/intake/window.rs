@@ -9,7 +9,7 @@ use std::sync::Mutex;
 use std::time::Duration;
 
 use tokio::sync::Semaphore;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::packs::Filling;
 
@@ -19,7 +19,10 @@ const USUAL: usize = 8;
 const NARROWEST: usize = 2;
 /// Garage gives a write up after five seconds, and the window at most doubles during one.
 const SLOW: Duration = Duration::from_secs(2);
+/// While barriers wait for the bucket, a write is slow after this.
+const SLOW_UNDER_STRAIN: Duration = Duration::from_millis(300);
 
+/// Paces the writes of one cell's packs.
 pub struct Window {
     places: Semaphore,
     state: Mutex<State>,
@@ -46,19 +49,30 @@ impl Window {
         self.state.lock().expect("no holder panics").width < USUAL
     }
 
-    /// Carries out a write when its turn comes.
-    pub async fn pass<T, E>(&self, write: impl Future<Output = Result<T, E>>) -> Result<T, E> {
+    /// Carries out a write when its turn comes. `is_strained` is asked only if that takes a while.
+    pub async fn pass<T, E>(
+        &self,
+        write: impl Future<Output = Result<T, E>>,
+        is_strained: impl Future<Output = bool>,
+    ) -> Result<T, E> {
         let place = self.places.acquire().await.expect("it is never closed");
         let mut write = pin!(write);
-        let written = match timeout(SLOW, &mut write).await {
-            Ok(written) => {
+        let strain = async {
+            sleep(SLOW_UNDER_STRAIN).await;
+            if !is_strained.await {
+                std::future::pending().await
+            }
+        };
+        let written = tokio::select! {
+            biased;
+            written = &mut write => {
                 let is_full = self.places.available_permits() == 0;
                 let is_ok = written.is_ok();
                 self.resize(0, |width| width + usize::from(is_ok && (is_full || width < USUAL)));
                 written
             }
             // The store's client repeats a slow write, so its end would be too late to act.
-            Err(_) => {
+            _ = timeout(SLOW, strain) => {
                 self.resize(0, |width| NARROWEST.max(width / 2));
                 write.await
             }
@@ -94,7 +108,7 @@ mod tests {
             running.set(running.get() - 1);
             Ok::<_, ()>(())
         };
-        let writes = (0..8000).map(|number| window.pass(write(number)));
+        let writes = (0..8000).map(|number| window.pass(write(number), async { false }));
         futures::future::try_join_all(writes).await.unwrap();
         most.get()
     }

@@ -30,11 +30,13 @@ pub(super) struct Pace {
     began: Instant,
     /// A running mean of how long a mark takes.
     usual: Duration,
+    /// Of all that were confirmed.
+    pub(super) quickest: Option<Duration>,
 }
 
 impl Pace {
     pub(super) fn new() -> Self {
-        Self { running: 0, bytes: 0, began: Instant::now(), usual: Duration::ZERO }
+        Self { running: 0, bytes: 0, began: Instant::now(), usual: Duration::ZERO, quickest: None }
     }
 
     /// How long the next mark must wait, unless all others end first. `None` if one must end.
@@ -60,7 +62,9 @@ impl Pace {
         self.began
     }
 
-    pub(super) fn end(&mut self, began: Instant, bytes: usize) {
+    pub(super) fn end(&mut self, began: Instant, bytes: usize, is_confirmed: bool) {
+        let took = is_confirmed.then(|| began.elapsed());
+        self.quickest = self.quickest.into_iter().chain(took).min();
         (self.running, self.bytes) = (self.running - 1, self.bytes - bytes);
         self.usual = (7 * self.usual + began.elapsed()) / 8;
     }

@@ -126,6 +126,11 @@ impl Sealed {
         self.await_mark_through(self.changes()).await
     }
 
+    /// What a mark takes when the stores have nothing else to do, as far as this term has seen.
+    pub fn quickest_mark(&self) -> Duration {
+        self.progress().pace.quickest.unwrap_or_default()
+    }
+
     /// Counts this term's commits.
     pub fn changes(&self) -> u64 {
         self.progress().changes

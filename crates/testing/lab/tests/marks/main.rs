@@ -7,6 +7,7 @@ mod closed_runs;
 mod distant;
 mod idle;
 mod overlap;
+mod overload;
 mod rig;
 mod verdict_pages;
 mod weight;

@@ -3,6 +3,7 @@
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use bytes::Bytes;
 use shardproof_circuit::{Digest, generate::Kind};
 use shardproof_coordinator::keys::{self, SliceRef};
 use shardproof_coordinator::records::Statement;
@@ -125,18 +126,34 @@ impl Site {
     }
 
     pub async fn submit_as(&self, leader: &Leader, tenant: &str) {
+        self.register(leader, tenant, CIRCUIT).await;
+        let put = async |key: &str, pack| self.bucket.contents().put(key, pack).await.unwrap();
+        self.upload(leader, (tenant, 0), CIRCUIT, put).await;
+    }
+
+    pub async fn register(&self, leader: &Leader, tenant: &str, circuit: Digest) {
         let (blobs, cut) = (self.bucket.contents(), &self.cut);
         for key in cut.shards.iter().chain(&cut.bases) {
             blobs.put(&keys::key(Digest::of(key)), key.clone().into()).await.unwrap();
         }
-        leader.add_circuit(tenant, CIRCUIT, cut.key.clone()).await.unwrap();
-        let statement = Statement::new(CIRCUIT, 1, &cut.public);
-        let opened = leader.open(tenant, 0, statement, cut.public.clone(), None).await;
+        leader.add_circuit(tenant, circuit, cut.key.clone()).await.unwrap();
+    }
+
+    pub async fn upload(
+        &self,
+        leader: &Leader,
+        job: (&str, u64),
+        circuit: Digest,
+        put: impl AsyncFn(&str, Bytes),
+    ) {
+        let (cut, (tenant, batch)) = (&self.cut, job);
+        let statement = Statement::new(circuit, 1, &cut.public);
+        let opened = leader.open(tenant, batch, statement, cut.public.clone(), None).await;
         let Ok(Opened::Upload(id)) = opened else { panic!("no upload is opened") };
         let mut slices = Vec::new();
         for slice in &cut.slices {
             let digest = Digest::of(slice);
-            blobs.put(&keys::pack(id, digest), slice.clone().into()).await.unwrap();
+            put(&keys::pack(id, digest), slice.clone().into()).await;
             slices.push(SliceRef { digest, bytes: slice.len() as u64, pack: digest, offset: 0 });
         }
         leader.submit(tenant, id, cut.public.clone(), Witness::Slices(slices)).await.unwrap();
