@@ -4,7 +4,8 @@
 //! slices. So an upload fills one pack at a time, which leaves when it is full or the store is
 //! ready for it. A pack is its slices, each after its [`SliceHeader`], so a new leader can read it back.
 
-use std::sync::{Arc, Mutex};
+use std::collections::VecDeque;
+use std::sync::{Arc, Mutex, Once};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -25,14 +26,25 @@ const PARTIAL_WRITES: usize = 2;
 const SPACING: Duration = Duration::from_millis(40);
 /// With more, all of a client's calls would be waiting, and would hold its last slices back.
 const MOST_SPACINGS: usize = 3;
+/// An upload counts for so long at least. Short ones seldom overlap, though they keep the store busy.
+const RECENT: Duration = Duration::from_secs(2);
 
-/// Each pack that is being filled, in any upload, has a clone of this.
+/// When the latest uploads began to fill packs.
 #[derive(Clone, Default)]
-pub struct Filling(Arc<()>);
+pub struct Filling(Arc<Mutex<VecDeque<Instant>>>);
 
 impl Filling {
+    fn begin(&self) {
+        let mut began = self.0.lock().expect("no holder panics");
+        began.push_front(Instant::now());
+        began.truncate(MOST_SPACINGS);
+    }
+
+    /// Each pack that is being filled, in any upload, has a clone.
     fn spacing(&self) -> Duration {
-        SPACING * (Arc::strong_count(&self.0) - 1).clamp(1, MOST_SPACINGS) as u32
+        let began = self.0.lock().expect("no holder panics");
+        let recent = began.iter().filter(|it| it.elapsed() < RECENT).count();
+        SPACING * recent.max(Arc::strong_count(&self.0) - 1).clamp(1, MOST_SPACINGS) as u32
     }
 }
 
@@ -43,6 +55,7 @@ pub struct Packer {
     open: Mutex<Option<Open>>,
     partial_writes: Semaphore,
     next_partial: Mutex<Instant>,
+    begun: Once,
 }
 
 struct Open {
@@ -62,7 +75,7 @@ impl Packer {
     pub fn new() -> Arc<Self> {
         let (partial_writes, next_partial) =
             (Semaphore::new(PARTIAL_WRITES), Instant::now().into());
-        Arc::new(Self { open: Mutex::default(), partial_writes, next_partial })
+        Arc::new(Self { open: Mutex::default(), partial_writes, next_partial, begun: Once::new() })
     }
 
     /// Adds a slice to the open pack. If it opens one, `write` is called with all that the pack
@@ -74,6 +87,7 @@ impl Packer {
         filling: &Filling,
         write: impl FnOnce(Vec<Slice>) -> F + Send + 'static,
     ) -> Written {
+        self.begun.call_once(|| filling.begin());
         let mut open = self.open.lock().expect("no holder panics");
         let pack = open.get_or_insert_with(|| {
             let (packer, contents) = (self.clone(), Arc::<Contents>::default());
@@ -160,13 +174,14 @@ mod tests {
 
     use super::*;
 
-    /// How many packs each of so many uploads writes, if their slices trickle in for two seconds.
-    async fn packs_of_each(uploads: usize) -> usize {
+    /// How many packs each of so many uploads writes, if their slices come 10 ms apart.
+    async fn packs_of_each(uploads: usize, slices: u32, apart: Duration) -> usize {
         let (filling, packs) = (Filling::default(), Arc::new(AtomicUsize::new(0)));
         let memory = Arc::new(Semaphore::new(Semaphore::MAX_PERMITS));
-        let upload = async |_| {
+        let upload = async |number: usize| {
+            tokio::time::sleep(apart * number as u32).await;
             let (packer, mut written) = (Packer::new(), Vec::new());
-            for chunk in 0..200 {
+            for chunk in 0..slices {
                 let slice =
                     Slice { name: SliceName::of(chunk, 0, b"slice"), bytes: "slice".into() };
                 let (room, packs) = (memory.clone().acquire_owned().await.unwrap(), packs.clone());
@@ -185,7 +200,16 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_lone_upload_hands_its_slices_on_promptly_and_many_write_few_packs() {
-        let (lone, many) = (packs_of_each(1).await, packs_of_each(12).await);
+        let (lone, many) = (
+            packs_of_each(1, 200, Duration::ZERO).await,
+            packs_of_each(12, 200, Duration::ZERO).await,
+        );
         assert!(lone >= 45 && many <= 25, "{lone} and {many}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn short_uploads_that_follow_each_other_write_few_packs_too() {
+        let packs = packs_of_each(20, 40, Duration::from_millis(400)).await;
+        assert!(packs <= 5, "{packs}");
     }
 }
