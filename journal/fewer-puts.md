@@ -1,0 +1,32 @@
+# Fewer and cheaper PUTs
+
+**The problem.** One cell at 3.9 stacked batches a second kept each Garage node at 1.1 cores. A job of 39 chunks made 34 PUTs: 10.3 of replies, 9.4 of slices, 8.6 marks, 4 for the archive and 2 of its proof.
+They weigh 9 MB, which is about 0.2 of the 0.85 core-seconds that the three nodes spent on it. So the count matters more than the bytes.
+
+## In Garage
+
+- A PUT waited for four synced rounds: its trace, an empty version, its blocks, and its last row. The first three are now one. The last row still waits until most nodes have the blocks.
+- Writing or reading a block woke another thread ten times or more, and now does so once.
+- Only the first row of a shared transaction starts a thread.
+
+With `scripts/time-garage` on a busy machine, a PUT of 100 KiB among 32 took the nodes 7.0 to 7.2 ms of CPU, against 9.6 to 11.5. Such a GET took 0.5 ms, against 1.5.
+
+We did not time the three apart.
+
+| lost | why |
+|---|---|
+| The writer waits 0.4 or 1 ms for more rows | A lone PUT of 100 KiB took 16.8 to 19.1 ms of CPU, against 16.3 to 18.3, on a busy machine. It was one line, and has no commit. |
+| One round, with the last row beside the blocks | Not built. A repeated PUT could then [leave a blob on one node](bugs/version-is-deleted.md). |
+
+## In the coordinator
+
+**Packs.** They went further apart only while uploads overlapped, which short ones seldom do. An upload now counts for two seconds. In virtual time, uploads of 0.4 s that follow each other write at most five packs each. A lone upload is as before.
+
+**Replies.** In a stacked batch of `payments`, a reply has 440 to 1,270 bytes at every barrier but `table` and `fold`. Such replies now ride in their record up to 64 KiB in all, where the limit for 39 chunks was 19 KiB.
+By arithmetic that saves about eight PUTs a job with 39 chunks, five with 78, and none with 156. With 39 it adds 0.4 MB of marks, and 0.2 MB of records in etcd.
+
+## Not done
+
+- The archive's and the proof's PUTs are as they were. No barrier waits for them, and pages would change what is stored.
+- A barrier still takes a commit, a PUT and a LIST in turn.
+- The collector's two listings still read a day's deleted rows, every three seconds. At 1 ms for 1,000 rows, that grows to seconds after some hours of full load.

@@ -1,0 +1,49 @@
+# When the bucket is the bottleneck
+
+**The problem.** [On two stores](the-target.md#the-third-question), 15 batches a second gave 4.9 proofs. The first remedy had met only a model.
+In that run one cell's workers fetched 20 GB of keys, beside 1 GB of uploads. Garage's nodes sent up to 300 MB/s each, and their messages to each other timed out.
+
+## On one machine
+
+`scripts/overload-store` runs real processes in a network namespace. It narrows a link that carries all that Garage sends, or holds Garage to a share of one core.
+
+| case | options |
+|---|---|
+| slices | `--mbit 60 --gates 2^14 --chunk-size 2048 --workers 8 --tenants 16` |
+| keys | `--mbit 40 --kind rollup --gates 2^16 --chunk-size 8192 --workers 64 --hive 16 --tenants 16 --circuits 4 --size-ratio 1` |
+| CPU | `--cores 0.3 --gates 2^11 --chunk-size 128 --workers 8 --tenants 16` |
+
+These are single runs of 9e9e329c on a busy machine. Rates leave out the first ten seconds.
+
+| case | proofs a second, with eight in flight | with four times that offered | proofs in each ten seconds of that |
+|---|---:|---:|---|
+| slices | 2.4 | 1.9 | 2, 16, 15, 22, 21, 20 |
+| keys | 2.7 | 2.4 | 0, 1, 8, 33, 29, 47 |
+| CPU | 2.4 | 4.0 | 31, 53, 33, 39, 38, 37 |
+
+So a lack of CPU did no harm, since more work shares more marks and transactions. A narrow link did. Uploads took it for jobs that then only waited.
+With keys, the signs were those of the real run: 256 runs were let in, 400 MB of keys were awaited, and Garage lost its quorum.
+
+## The change
+
+Every barrier waits for a mark, so that wait is the signal, on any store. [The manual](../docs/scheduling.md#a-strained-bucket) has the four limits that it sets.
+The wait is compared with the term's quickest mark, so a distant bucket is not strained. One stall is not enough either.
+
+A batch waits before it is opened, and before its body is read. It then holds almost no memory, and its client has not begun to slice.
+
+`marks/overload.rs` in the lab offers four times what a bucket takes, in virtual time. At most 120 proofs can come.
+
+| | proofs |
+|---|---:|
+| Limits on runs, uploads and keys, with no window for packs | 45 |
+| Those, and a window that narrows under strain | 111 |
+
+We did not measure the other three limits apart. At first the budget for keys returned in 6 s, and one run then had ten seconds with no proof. It now takes 30 s.
+
+| not built | why |
+|---|---|
+| Hold back a later batch's packs, and refuse nothing | Those packs hold their tenant's memory, which an earlier batch may need. |
+| Garage paces workers' downloads by its round trip to its peers | Workers would then ask the leader, and fill its link instead. |
+| A shorter fixed limit for a pack's write | A distant bucket would get only two writes at a time. |
+
+**What is left.** After eight allowances the backstop copies a request whatever the budget, since its bound needs that. Workers that are starved of CPU can therefore still fill a narrow link with keys.
