@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
+import { once } from "node:events";
 import { chromium } from "playwright-core";
 
 const [address, leader, follower, tenantToken] = process.argv.slice(2);
@@ -64,7 +65,7 @@ async function showsJobs(page) {
   await page.sees(".job", /#0.*waits for workers.* of 6 h/);
   cue("thaw workers");
   for (const batch of [0, 1, 2]) {
-    if (batch) cue(`submit ${batch}`);
+    if (batch) cue(`${batch === 2 ? "lie" : "submit"} ${batch}`);
     await page.sees(".job.published", `#${batch}`);
     await page.sees("#shown", new RegExp(`#${batch}, circuit [0-9a-f]{8}`));
   }
@@ -74,15 +75,9 @@ async function showsJobs(page) {
   await page.sees(".job.missing", "#3");
 }
 
-async function showsTrouble(page) {
+async function showsALie(page) {
   await page.click(".job:has-text('#1')");
   await page.sees("#shown", "#1");
-  await page.sees("#findings .straggler");
-  await page.sees("#findings .hedge", /[1-9]\d* won/);
-  assert(await patchOf(page, "straggler"), "no straggler is drawn");
-  assert(await patchOf(page, "hedge"), "no hedge is drawn");
-  assert(!(await patchOf(page, "lie")), "a lie is drawn where there was none");
-
   await page.click("#verdicts .link");
   const liar = await page.getAttribute("#verdicts code", "title");
   await page.sees("#findings .lie", `${liar.slice(0, 8)} lied at helper`);
@@ -152,11 +147,24 @@ async function followsTheLeader(page) {
   assert(!(await page.textContent("#leader")).includes(new URL(leader).host));
 }
 
+/** It is told which batch had the straggler. */
+async function showsAStraggler(page) {
+  cue("straggle 5");
+  const batch = `#${await once(process.stdin, "data")}`;
+  await page.click(`.job.published:has(code:text-is('${batch}'))`);
+  await page.sees("#shown", batch);
+  await page.sees("#findings .straggler");
+  await page.sees("#findings .hedge", /[1-9]\d* won/);
+  assert(await patchOf(page, "straggler"), "no straggler is drawn");
+  assert(await patchOf(page, "hedge"), "no hedge is drawn");
+  assert(!(await patchOf(page, "lie")), "a lie is drawn where there was none");
+}
+
 try {
   await signsIn();
   // Served by the leader, which will be killed, and told of the others by its address.
   const page = await open(`${leader}/dashboard${new URL(address).hash}&also=${coordinators[0]}`);
-  for (const scene of [showsJobs, showsTrouble, comparesCoresAndTimes, keepsAHeldBatchInView, fitsAThousandWorkers, followsTheLeader]) await scene(page);
+  for (const scene of [showsJobs, showsALie, comparesCoresAndTimes, keepsAHeldBatchInView, fitsAThousandWorkers, followsTheLeader, showsAStraggler]) await scene(page);
 } finally {
   await browser.close();
   if (complaints.length) console.error(complaints);
