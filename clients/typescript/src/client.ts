@@ -2,7 +2,7 @@
 
 import { setTimeout as sleep } from "node:timers/promises";
 import { type Input, readInputs } from "./inputs.js";
-import { Files, JsonText, PASSING, PAUSE_MS, type Query, Refused, Source, Transport, Unreachable, fewAtOnce } from "./transport.js";
+import { Files, JsonText, PAUSE_MS, type Query, Refused, Source, Transport, Unreachable, fewAtOnce } from "./transport.js";
 import type { CellStatus, CircuitInfo, JobStatus, NumberedReceipt, OpenUpload, ProofPage, PublishedProof, Registration, VerdictSummary } from "./types.js";
 import { Upload, publicInputs } from "./upload.js";
 
@@ -234,11 +234,8 @@ export class Client {
 
   /** A try that was given up may still arrive, after later calls. So each names the job that it means. */
   async #steer(batch: number, verb: string): Promise<JobStatus> {
-    const seen = await this.call<Buffer>("GET", `/v1/batches/${batch}/seen`).catch((error) => {
-      // An earlier version has no such route. Any other refusal meets the call too.
-      if (!(error instanceof Refused) || PASSING.includes(error.code)) throw error;
-    });
-    const headers = seen ? { "shardproof-seen": seen.toString() } : {};
+    const seen = await this.call<Buffer>("GET", `/v1/batches/${batch}/seen`);
+    const headers = { "shardproof-seen": seen.toString() };
     return this.#transport.repeat(() => this.#transport.once("POST", `/v1/batches/${batch}/${verb}`, {}, undefined, headers));
   }
 }

@@ -111,7 +111,7 @@ export interface components {
              * Format: int32
              * @description The most that one batch may have.
              */
-            max_witnesses?: number;
+            max_witnesses: number;
             /**
              * Format: int32
              * @description Of one witness.
@@ -379,17 +379,17 @@ export interface components {
              * Format: int64
              * @description Bytes of keys that workers lacked for their requests.
              */
-            awaited_key_bytes?: number;
+            awaited_key_bytes: number;
             /**
              * Format: int64
              * @description Overdue requests that the backstop sent to another worker.
              */
-            backstop_copies?: number;
+            backstop_copies: number;
             /**
              * Format: int64
              * @description Requests whose workers lacked keys for them.
              */
-            cold_requests?: number;
+            cold_requests: number;
             /**
              * Format: int64
              * @description Time spent in the coordinator's core, which runs on one thread.
@@ -414,7 +414,7 @@ export interface components {
              * Format: int64
              * @description Bytes of keys that workers say have arrived.
              */
-            fetched_key_bytes?: number;
+            fetched_key_bytes: number;
             /**
              * Format: int64
              * @description Requests that another worker had too.
@@ -446,7 +446,7 @@ export interface components {
              * Format: int64
              * @description Records that this leader found damaged and mended, in the metadata store or the archive.
              */
-            mended_records?: number;
+            mended_records: number;
             /**
              * Format: int64
              * @description The earliest of any unfinished job.
@@ -466,7 +466,7 @@ export interface components {
              * Format: int64
              * @description Bytes of keys that workers were told to fetch ahead.
              */
-            prefetched_key_bytes?: number;
+            prefetched_key_bytes: number;
             /**
              * Format: int64
              * @description Runs that ended in a proof.
@@ -481,7 +481,7 @@ export interface components {
              * Format: int64
              * @description Bytes of slices that workers were given.
              */
-            slice_bytes?: number;
+            slice_bytes: number;
             /**
              * Format: int64
              * @description Records of the metadata store that this leader could not read. Its log names them.
@@ -529,7 +529,7 @@ export interface components {
              * Format: int32
              * @description How many witnesses it is about.
              */
-            witnesses?: number;
+            witnesses: number;
         };
         /** @description A batch whose witnesses the service holds for a span. */
         ReadyBatch: {
@@ -855,7 +855,7 @@ export interface components {
         /** @description How far an upload has come. */
         UploadStatus: {
             /** @description Whether an earlier batch of the tenant is being sent just now. */
-            held?: boolean;
+            held: boolean;
             /** @description Names it in later calls. */
             id: string;
             /**

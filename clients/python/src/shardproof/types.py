@@ -92,7 +92,7 @@ class CircuitInfo(TypedDict):
     """
     The logarithm of its rows, after padding.
     """
-    max_witnesses: NotRequired[int]
+    max_witnesses: int
     """
     The most that one batch may have.
     """
@@ -335,15 +335,15 @@ class Overview(TypedDict):
     Counts for metrics. Those that only grow start from zero with each term of leadership.
     """
 
-    awaited_key_bytes: NotRequired[int]
+    awaited_key_bytes: int
     """
     Bytes of keys that workers lacked for their requests.
     """
-    backstop_copies: NotRequired[int]
+    backstop_copies: int
     """
     Overdue requests that the backstop sent to another worker.
     """
-    cold_requests: NotRequired[int]
+    cold_requests: int
     """
     Requests whose workers lacked keys for them.
     """
@@ -363,7 +363,7 @@ class Overview(TypedDict):
     """
     Times that a job failed.
     """
-    fetched_key_bytes: NotRequired[int]
+    fetched_key_bytes: int
     """
     Bytes of keys that workers say have arrived.
     """
@@ -391,7 +391,7 @@ class Overview(TypedDict):
     """
     From acknowledgement to proof.
     """
-    mended_records: NotRequired[int]
+    mended_records: int
     """
     Records that this leader found damaged and mended, in the metadata store or the archive.
     """
@@ -407,7 +407,7 @@ class Overview(TypedDict):
     """
     Since the oldest unfinished job was acknowledged.
     """
-    prefetched_key_bytes: NotRequired[int]
+    prefetched_key_bytes: int
     """
     Bytes of keys that workers were told to fetch ahead.
     """
@@ -419,7 +419,7 @@ class Overview(TypedDict):
     """
     Sent to workers.
     """
-    slice_bytes: NotRequired[int]
+    slice_bytes: int
     """
     Bytes of slices that workers were given.
     """
@@ -454,7 +454,7 @@ class PublishedProof(TypedDict):
     """
     Decimal strings, as snarkjs writes them: each witness's, one after another.
     """
-    witnesses: NotRequired[int]
+    witnesses: int
     """
     How many witnesses it is about.
     """
@@ -751,7 +751,7 @@ class UploadStatus(TypedDict):
     How far an upload has come.
     """
 
-    held: NotRequired[bool]
+    held: bool
     """
     Whether an earlier batch of the tenant is being sent just now.
     """

@@ -221,7 +221,6 @@ async fn skip(
     Ok(Json(api.node.leader()?.skip(&tenant, batch, seen(&headers)?).await?))
 }
 
-/// It is a header, and not a parameter, so that an earlier leader still serves a client that sends it.
 fn seen(headers: &HeaderMap) -> Answer<Option<Seen>> {
     let why = "Shardproof-Seen must be what GET /v1/batches/N/seen gave";
     let parse = |text: &HeaderValue| text.to_str().ok()?.parse().ok();

@@ -159,7 +159,7 @@ async fn what_an_earlier_build_stored_outlasts_the_metadata_store_and_its_backup
     }
     // The second is archived only once the records say that the first is.
     service.await_archive(&key::job("alice", 0)).await;
-    service.alice.skip(3).await.unwrap();
+    service.call("alice", "POST /v1/batches/3/skip", "").await.ok();
     service.await_archive(&key::job("alice", 2)).await;
     let (backup, new) = (service.folder.path("backup"), service.folder.path("new"));
     let mut back_up = Command::new(&installed);

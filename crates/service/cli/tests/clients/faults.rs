@@ -193,7 +193,8 @@ async fn check_all(run: impl AsyncFn(Vec<String>, &str, u64) -> String) {
         })
         .to_string()
     });
-    let proof = json!({ "batch": 0, "circuit": id, "public": [], "proof": "" }).to_string();
+    let proof =
+        json!({ "batch": 0, "circuit": id, "witnesses": 1, "public": [], "proof": "" }).to_string();
     let answers = [&job, &proof, &other].map(|body| ours(200, body));
     cases.push((vec![Script::leader(&answers)], &job, "conflict"));
     // A batch waits for its circuit's keys, and so learns why there are none.
@@ -223,7 +224,7 @@ async fn check_proxies(run: impl AsyncFn(Vec<String>, &str, u64) -> String) {
     for page in pages {
         for task in ["skip", "read"] {
             // A skip first asks how the job stands.
-            let calls = [refusal(404, "not_found"), page.clone(), refused.clone(), whole.clone()];
+            let calls = [ours(200, "2 failed"), page.clone(), refused.clone(), whole.clone()];
             let script = Script::leader(&calls[usize::from(task != "skip")..]);
             let said = run(vec![script.clone().serve().await], task, LONG).await;
             assert_eq!(said, "conflict", "{task} after {page}");
@@ -242,14 +243,16 @@ async fn check_proxies(run: impl AsyncFn(Vec<String>, &str, u64) -> String) {
 
 /// Every try names the job as it was first read, so that one which arrives late does nothing.
 async fn check_steering(run: impl AsyncFn(Vec<String>, &str, u64) -> String) {
-    // An earlier version has no such route.
-    for (first, seen) in [(ours(200, "2 failed"), "2 failed"), (refusal(404, "not_found"), "")] {
-        let calls = [first, refusal(503, "unavailable"), refusal(409, "conflict")];
-        let script = Script::leader(&calls);
-        assert_eq!(run(vec![script.clone().serve().await], "skip", LONG).await, "conflict");
-        let heard = script.heard.lock().unwrap();
-        assert_eq!(Vec::from_iter(heard.iter().map(|head| header(head, SEEN))), ["", seen, seen]);
-    }
+    let seen = "2 failed";
+    let calls = [ours(200, seen), refusal(503, "unavailable"), refusal(409, "conflict")];
+    let script = Script::leader(&calls);
+    assert_eq!(run(vec![script.clone().serve().await], "skip", LONG).await, "conflict");
+    let heard = script.heard.lock().unwrap().clone();
+    assert_eq!(Vec::from_iter(heard.iter().map(|head| header(head, SEEN))), ["", seen, seen]);
+
+    // No try goes out without it.
+    let script = Script::leader(&[refusal(404, "not_found"), refusal(409, "conflict")]);
+    assert_eq!(run(vec![script.serve().await], "skip", LONG).await, "not_found");
 }
 
 /// Each call shows the latest mark, so that a service whose stores have gone back learns of it.

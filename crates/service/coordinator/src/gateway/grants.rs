@@ -70,14 +70,11 @@ impl Registry {
     }
 
     /// Uses up one fetch of an input. A tenant can give its slice any digest, so that alone does not
-    /// say which is meant. With no `run` it is the key, if there is one.
+    /// say which is meant. With no `run` it is a key.
     pub fn take(&self, worker: Address, digest: Digest, run: Option<Id>) -> Option<Grant> {
         let grants = lock(&self.sessions).get(&worker)?.upgrade()?;
         let mut entries = lock(&grants.entries);
-        let named = entries.range_mut((digest, None)..).take_while(|((of, _), _)| *of == digest);
-        let usable =
-            named.filter(|((_, of), it)| it.fetches_left > 0 && (run.is_none() || run == *of));
-        let ((_, run), entry) = usable.max_by_key(|((_, of), it)| (of.is_none(), it.named))?;
+        let entry = entries.get_mut(&(digest, run)).filter(|it| it.fetches_left > 0)?;
         entry.fetches_left -= 1;
         let (transfers, ended) = (grants.transfers.clone(), grants.ended.clone());
         Some(Grant {

@@ -178,15 +178,13 @@ impl Session {
         let first = tokio::time::timeout(HELLO_TIMEOUT, self.first_message()).await;
         let mut first = first.map_err(|_| Status::deadline_exceeded("no hello came"))??;
         let Self { worker, pass, toll, inbound, outbox, .. } = self;
-        let (shown, hello) = (first.mark().and_then(Option::take), first.into_hello()?);
-        let heard = term.hear(*worker, shown.as_deref().unwrap_or_default()).await;
+        let (shown, hello) = (first.mark().cloned().unwrap_or_default(), first.into_hello()?);
+        let heard = term.hear(*worker, &shown).await;
         heard.map_err(|error| Status::unavailable(error.message))?;
-        // A worker of an earlier build shows no token, and is given none.
         let told = Mutex::new(shown);
         let news = || {
             let mut told = told.lock().expect("no holder panics");
-            let token = told.as_ref().and_then(|told| term.token().filter(|token| token != told));
-            token.inspect(|token| *told = Some(token.clone()))
+            term.token().filter(|token| *token != *told).inspect(|token| told.clone_from(token))
         };
         let listed = hello.keys.len() + hello.chunks.len();
         let (orders, mut unsent) = mpsc::channel(MAX_UNSENT_ORDERS);

@@ -125,29 +125,22 @@ pub struct Overview {
     /// Requests that another worker had too.
     pub hedges: u64,
     /// Requests whose workers lacked keys for them.
-    #[serde(default)]
     pub cold_requests: u64,
     /// Overdue requests that the backstop sent to another worker.
-    #[serde(default)]
     pub backstop_copies: u64,
     /// Bytes of keys that workers lacked for their requests.
-    #[serde(default)]
     pub awaited_key_bytes: u64,
     /// Bytes of keys that workers were told to fetch ahead.
-    #[serde(default)]
     pub prefetched_key_bytes: u64,
     /// Bytes of keys that workers say have arrived.
-    #[serde(default)]
     pub fetched_key_bytes: u64,
     /// Bytes of slices that workers were given.
-    #[serde(default)]
     pub slice_bytes: u64,
     /// Of all terms together.
     pub verdicts: u64,
     /// Records of the metadata store that this leader could not read. Its log names them.
     pub unreadable_records: u64,
     /// Records that this leader found damaged and mended, in the metadata store or the archive.
-    #[serde(default)]
     pub mended_records: u64,
     /// Time spent in the coordinator's core, which runs on one thread.
     pub core_busy_us: u64,

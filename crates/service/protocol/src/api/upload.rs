@@ -56,7 +56,6 @@ pub struct UploadStatus {
     /// Slices that are durable, and need not be sent again.
     pub slices: Vec<SliceName>,
     /// Whether an earlier batch of the tenant is being sent just now.
-    #[serde(default)]
     pub held: bool,
 }
 

@@ -85,7 +85,7 @@ impl pb::Wanted {
         Self { digest: digest.0.into(), run, voucher: String::new() }
     }
 
-    /// Refuses any other lengths. Earlier workers name no run, even for a slice.
+    /// Refuses any other lengths.
     pub fn into_parts(self) -> Result<(Digest, Option<Id>), Status> {
         let run = (!self.run.is_empty()).then(|| array(self.run).map(Id));
         Ok((digest(self.digest)?, run.transpose()?))

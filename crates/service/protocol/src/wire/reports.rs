@@ -22,7 +22,7 @@ impl pb::FromWorker {
     }
 
     /// The token of a mark, if this is a session's first message.
-    pub fn mark(&mut self) -> Option<&mut Option<String>> {
+    pub fn mark(&mut self) -> Option<&mut String> {
         if let Some(Kind::Hello(hello)) = &mut self.kind { Some(&mut hello.mark) } else { None }
     }
 
@@ -70,7 +70,7 @@ impl From<Hello> for pb::FromWorker {
             chunks: chunks
                 .map(|(run, chunk)| pb::hello::Chunk { run: run.0.into(), chunk })
                 .collect(),
-            mark: None,
+            mark: String::new(),
         };
         Self { kind: Some(Kind::Hello(hello)) }
     }

@@ -43,7 +43,7 @@ impl Session {
     pub fn send(&self, message: impl Into<pb::FromWorker>) {
         let mut message = message.into();
         if let Some(mark) = message.mark() {
-            *mark = Some(self.mark.token());
+            *mark = self.mark.token();
         }
         // If the connection is gone, `next_order` is about to say so.
         let _ = self.reports.send(message);

@@ -8,7 +8,7 @@ use shardproof_coordinator::gateway::GatewayConfig;
 use shardproof_lab::damage::Lone;
 use shardproof_lab::stores::Stores;
 use shardproof_protocol::wire::{MAX_LISTED, MAX_MESSAGE_BYTES, pb};
-use shardproof_protocol::{Hello, Identity, KeyFile, Order, Reply, Report, Source, Ticket};
+use shardproof_protocol::{Hello, Id, Identity, KeyFile, Order, Reply, Report, Source, Ticket};
 use shardproof_store::{Blobs, part_key};
 use shardproof_worker::fixture::{Line, RUN, digests};
 use tokio::io::AsyncReadExt;
@@ -36,7 +36,12 @@ pub async fn join(line: &Line) -> Result<Raw, Code> {
 }
 
 async fn fetch(line: &Line, digest: Digest) -> Result<Digest, Code> {
-    let wanted = line.login.call(pb::Wanted::new(digest, None));
+    fetch_for(line, digest, None).await
+}
+
+/// A slice is wanted for a run, and a key for none.
+async fn fetch_for(line: &Line, digest: Digest, run: Option<Id>) -> Result<Digest, Code> {
+    let wanted = line.login.call(pb::Wanted::new(digest, run));
     let pieces = line.client.clone().fetch(wanted).await.map_err(|status| status.code())?;
     Ok(Digest::of(&pieces.into_inner().map_ok(|piece| piece.data).try_concat().await.unwrap()))
 }
@@ -100,21 +105,23 @@ async fn a_worker_fetches_only_what_it_was_assigned_and_only_while_that_lasts() 
         let (_also, _joined) = (join(&neighbour).await.unwrap(), joins.recv().await.unwrap());
         let (own @ [shard, _, slice], [.., other_slice]) = (digests(&wires(0)), digests(&wires(1)));
         let denied = Err(Code::PermissionDenied);
-        assert_eq!(fetch(&line, slice).await, denied);
+        assert_eq!(fetch_for(&line, slice, Some(RUN)).await, denied);
 
         session.assign(&wires(0)).await;
         let order = raw.orders.message().await.unwrap().unwrap().into_order().unwrap();
         assert!(matches!(order, Order::Assign { sources, .. } if sources[2].key.is_empty()));
-        for &digest in STORE.0.keys() {
-            let assigned = own.contains(&digest);
-            assert_eq!(fetch(&line, digest).await, if assigned { Ok(digest) } else { denied });
-            assert_eq!(fetch(&neighbour, digest).await, denied);
+        for (digest, run) in STORE.0.keys().flat_map(|&it| [(it, None), (it, Some(RUN))]) {
+            let assigned = own.contains(&digest) && run.is_some() == (digest == slice);
+            let expected = if assigned { Ok(digest) } else { denied };
+            assert_eq!(fetch_for(&line, digest, run).await, expected);
+            assert_eq!(fetch_for(&neighbour, digest, run).await, denied);
         }
         assert_ne!(slice, other_slice);
 
         session.orders.send(Order::Release { run: RUN }).await.unwrap();
         raw.orders.message().await.unwrap();
-        assert_eq!((fetch(&line, slice).await, fetch(&line, shard).await), (denied, Ok(shard)));
+        assert_eq!(fetch_for(&line, slice, Some(RUN)).await, denied);
+        assert_eq!(fetch(&line, shard).await, Ok(shard));
         session.orders.send(Order::Dismiss { reason: "banned".into() }).await.unwrap();
         while raw.orders.message().await.is_ok() {}
         assert_eq!(fetch(&line, shard).await, denied);

@@ -9,7 +9,6 @@ use anyhow::{Context, Result};
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
-use shardproof_circuit::Digest;
 use shardproof_protocol::wire::pb;
 use shardproof_protocol::{Hello, Identity, KeyFile, Order, Report};
 use shardproof_worker::fixture::Line;
@@ -48,7 +47,7 @@ pub(super) async fn run(swarm: &Swarm) -> Result<()> {
         let blob = timeout(WAIT_FOR_AN_OFFER, largest_offer(session)).await??;
         session.send(Report::Draining);
         let line = &lines[place / SESSIONS_A_LINE];
-        let transfers = (0..TRANSFERS_A_SESSION).map(|_| read_slowly(line.clone(), blob));
+        let transfers = (0..TRANSFERS_A_SESSION).map(|_| read_slowly(line.clone(), blob.clone()));
         let transfers: FuturesUnordered<_> = transfers.collect();
         // They go on even if this member starts again.
         reading.push(tokio::spawn(transfers.fold(place, async |place, _| place)));
@@ -56,19 +55,24 @@ pub(super) async fn run(swarm: &Swarm) -> Result<()> {
     }
 }
 
-async fn largest_offer(session: &mut Session) -> Result<Digest> {
+async fn largest_offer(session: &mut Session) -> Result<pb::Wanted> {
     loop {
-        if let Order::Prefetch { sources } | Order::Assign { sources, .. } =
-            session.next_order().await?
-            && let Some(largest) = sources.iter().max_by_key(|source| source.bytes)
-        {
-            return Ok(largest.digest);
+        let (sources, runs) = match session.next_order().await? {
+            Order::Prefetch { sources } => (sources, Vec::new()),
+            Order::Assign { request, sources, .. } => {
+                let runs = request.reads().map(|it| (!it.kind.is_key()).then_some(request.job.run));
+                (sources, runs.collect())
+            }
+            _ => continue,
+        };
+        if let Some((at, largest)) = sources.iter().enumerate().max_by_key(|(_, it)| it.bytes) {
+            return Ok(pb::Wanted::new(largest.digest, runs.get(at).copied().flatten()));
         }
     }
 }
 
-async fn read_slowly(Line { mut client, login }: Line, blob: Digest) -> Result<()> {
-    let wanted = login.call(pb::Wanted::new(blob, None));
+async fn read_slowly(Line { mut client, login }: Line, blob: pb::Wanted) -> Result<()> {
+    let wanted = login.call(blob);
     let mut pieces = client.fetch(wanted).await?.into_inner();
     while pieces.message().await?.is_some() {
         sleep(BETWEEN_PIECES).await;

@@ -110,7 +110,11 @@ impl Session {
                     continue;
                 }
             };
-            let order = message.context("the session ended")?.into_order()?;
+            let message = message.context("the session ended")?;
+            if message.kind.is_none() {
+                continue; // It has only a mark's token.
+            }
+            let order = message.into_order()?;
             match order {
                 Order::Ping => self.send(Report::Pong),
                 Order::Prefetch { .. } => self.send(Report::Prefetched),
