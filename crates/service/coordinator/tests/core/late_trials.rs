@@ -33,6 +33,10 @@ fn first_lies(worker: u8, request: &Request) -> Vec<u32> {
     vec![(request.place.chunk + u32::from(worker == 0)) % CHUNKS]
 }
 
+fn only_wires(worker: u8, request: &Request) -> Vec<u32> {
+    if request.query.name() == "wires" { truth(worker, request) } else { Vec::new() }
+}
+
 impl Service {
     pub fn change_leader(&mut self) {
         self.core = self.store.elect(self.now, &self.cut).unwrap();
@@ -210,10 +214,6 @@ async fn with_true_answers_and_untried_junk(chunk: u32) -> Service {
     let mut service = Service::start(0).await;
     service.damage_shard(chunk).await;
     service.join(1);
-    let only_wires = |worker, it: &Request| match it.query.name() {
-        "wires" => truth(worker, it),
-        _ => Vec::new(),
-    };
     service.run(500 * MILLISECOND, only_wires).await;
     service.sign_junk_at(1, chunk, true);
     service.dismiss_workers();
@@ -305,6 +305,29 @@ async fn so_are_those_of_a_run_that_the_lie_failed_and_of_the_next_proof_of_its_
         }
         service.convict_after_the_receipts(2, has_new_leader).await;
     }
+}
+
+/// Worker 0 answers the first barrier truly, and leaves. Another then lies in the damaged chunk.
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn so_is_an_honest_signer_of_the_liars_own_chunk() {
+    let mut service = Service::start(0).await;
+    service.damage_shard(0).await;
+    service.join(0);
+    service.run(500 * MILLISECOND, only_wires).await;
+    service.dismiss_workers();
+    (1..5).for_each(|worker| service.join(worker));
+    service.run(2 * SECOND, |_, it| vec![it.place.chunk.max(1)]).await;
+    assert_eq!(service.core.overview().failed_attempts, 1);
+    service.core.ledger(|l| l.skip("tenant", 0)).unwrap();
+    service.run(SECOND, truth).await;
+    service.now += DAY;
+    service.run(SECOND, truth).await;
+    service.mend_shards().await;
+    assert_eq!((service.faulty(), service.receipts()), (1, 1));
+    let honest = service.kinds_of_credit(0, 0).await;
+    assert!(!honest.is_empty() && !honest.contains(&Credit::Forfeited));
+    assert!(honest.into_iter().all(Credit::is_earned), "known issue: its true answers are unpaid");
 }
 
 /// Each run has one worker, who lies in it. An honest job follows. Returns how many are convicted.
