@@ -1,4 +1,4 @@
-//! Callers as [witnesses](shardproof_coordinator::leader): an answer has a token, which the next call may show.
+//! Callers remember the latest mark: an answer has a token, which the next call may show.
 
 use axum::extract::{Request, State};
 use axum::middleware::Next;

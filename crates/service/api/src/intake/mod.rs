@@ -5,11 +5,11 @@
 //! work, so any coordinator can carry on from another.
 
 mod allowance;
-mod audit;
 mod calculators;
 mod errands;
 mod incoming;
 mod inputs;
+mod key_check;
 mod keygen;
 mod lots;
 mod naming;

@@ -24,7 +24,7 @@ use shardproof_slicing::blocking;
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedMutexGuard, watch};
 
-use super::audit::{Audit, Audits};
+use super::key_check::{KeyCheck, KeyChecks};
 use super::keygen::{self, Budget, Headway, Revoked, choose_cut};
 use super::naming::{Settled, Wishes, current, settled_layout};
 use super::reader::Reader;
@@ -51,8 +51,8 @@ pub struct Registrar {
     /// Each tenant's unfinished registrations and latest failures, oldest first.
     standings: Mutex<HashMap<String, Vec<(Digest, Standing)>>>,
     endings: watch::Sender<()>,
-    auditing: Arc<Memory>,
-    audits: Audits,
+    checking: Arc<Memory>,
+    checks: KeyChecks,
     handover: handover::Handover,
 }
 
@@ -63,7 +63,7 @@ type Cutting = (Digest, u8, u8);
 #[derive(Default)]
 struct Turns {
     registering: tokio::sync::Mutex<()>,
-    auditing: tokio::sync::Mutex<()>,
+    checking: tokio::sync::Mutex<()>,
 }
 
 /// One file on its way to being a circuit.
@@ -81,7 +81,7 @@ impl Registrar {
     pub fn new(node: Node, setups: Setups, spools: Spools, config: &IntakeConfig) -> Self {
         let (max_bytes, max_public_inputs) =
             (u64::from(config.max_circuit_mib) << 20, config.max_public_inputs);
-        let (budget, turns, making, standings, endings, auditing) = Default::default();
+        let (budget, turns, making, standings, endings, checking) = Default::default();
         Self {
             node,
             setups: setups.into(),
@@ -93,8 +93,8 @@ impl Registrar {
             making,
             standings,
             endings,
-            auditing,
-            audits: Audits::default(),
+            checking,
+            checks: KeyChecks::default(),
             handover: <_>::default(),
         }
     }
@@ -103,7 +103,7 @@ impl Registrar {
     pub(super) fn beside(&self, node: Node) -> Self {
         let (turns, making, standings, endings, handover) = Default::default();
         let (setups, spools) = (self.setups.clone(), self.spools.clone());
-        let (budget, auditing) = (self.budget.clone(), self.auditing.clone());
+        let (budget, checking) = (self.budget.clone(), self.checking.clone());
         Self {
             node,
             setups,
@@ -113,8 +113,8 @@ impl Registrar {
             making,
             standings,
             endings,
-            auditing,
-            audits: Audits::default(),
+            checking,
+            checks: KeyChecks::default(),
             handover,
             ..*self
         }
@@ -184,7 +184,7 @@ impl Registrar {
         let loss = match self.status(leader, tenant, id, true).await {
             Ok(Registration::Ready(info)) => {
                 let key = leader.circuit(tenant, id).await?;
-                match self.loss(leader, tenant, &self.audits.ask(id), &key).await? {
+                match self.loss(leader, tenant, &self.checks.ask(id), &key).await? {
                     None => return Ok(Registration::Ready(info)),
                     Some(loss) => format!("{loss}; send the circuit again"),
                 }
@@ -219,14 +219,14 @@ impl Registrar {
         &self,
         leader: &Leader,
         tenant: &str,
-        audit: &Audit,
+        check: &KeyCheck,
         key: &Arc<CutKey>,
     ) -> Result<Option<shardproof_store::Error>, ApiError> {
         let turns = self.turns(tenant);
-        let _turn = turns.auditing.lock().await;
-        match audit.run(&leader.shop, &self.auditing, key).await {
+        let _turn = turns.checking.lock().await;
+        match check.run(&leader.shop, &self.checking, key).await {
             Err(error) if !error.is_loss() => Err(store_error(error)),
-            audited => Ok(audited.err()),
+            checked => Ok(checked.err()),
         }
     }
 
@@ -315,12 +315,12 @@ impl Registrar {
         let turns = self.turns(tenant);
         let _turn = keygen::unless(&order.revoked, turns.registering.lock()).await?;
         let (_keys, mut making) = (leader.hold_keys().await, None);
-        let audit = self.audits.ask(order.id);
+        let check = self.checks.ask(order.id);
         let (id, key) = match leader.known_circuit(tenant, order.id).await? {
-            (_, Some(key)) if self.loss(&leader, tenant, &audit, &key).await?.is_none() => {
+            (_, Some(key)) if self.loss(&leader, tenant, &check, &key).await?.is_none() => {
                 (order.id, key)
             }
-            _ => self.generate(&leader, order, spool, &audit, &mut making).await?,
+            _ => self.generate(&leader, order, spool, &check, &mut making).await?,
         };
         self.setups.vouch_for(&key).await?;
         CircuitInfo::new(id, Digest::default(), &key)
@@ -359,7 +359,7 @@ impl Registrar {
         &self,
         leader: &Leader,
         &Order { ref tenant, id, .. }: &Order,
-        audit: &Audit,
+        check: &KeyCheck,
         setup: &Setup,
         Cut { relation, log_slots, log_chunk, .. }: Cut<'_>,
     ) -> Result<Option<Arc<CutKey>>, ApiError> {
@@ -379,7 +379,7 @@ impl Registrar {
             if (key.scheme(), key.log_chunk, theirs) == (setup.scheme(), log_chunk, relation)
                 && key.verifying.log_slots == log_slots
                 && self.setups.vouch_for(&key).await.is_ok()
-                && self.loss(leader, tenant, audit, &key).await?.is_none()
+                && self.loss(leader, tenant, check, &key).await?.is_none()
             {
                 return Ok(Some(key));
             }
@@ -393,7 +393,7 @@ impl Registrar {
         leader: &Leader,
         order: &Order,
         spool: &Arc<Spool>,
-        audit: &Audit,
+        check: &KeyCheck,
         making: &mut Option<OwnedMutexGuard<()>>,
     ) -> Result<(Digest, Arc<CutKey>), ApiError> {
         // Witnesses are sliced for one cut, so keys that are made again must be the very same.
@@ -415,7 +415,7 @@ impl Registrar {
         *making = Some(keygen::unless(&order.revoked, turn).await?);
         if earlier.is_none()
             && let Some(key) =
-                self.shared_key(leader, order, audit, &setup, Cut { log_chunk, ..cut }).await?
+                self.shared_key(leader, order, check, &setup, Cut { log_chunk, ..cut }).await?
         {
             return Ok((order.id, key));
         }

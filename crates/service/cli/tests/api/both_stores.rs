@@ -283,7 +283,7 @@ async fn a_coordinator_that_cannot_write_its_seen_marks_does_not_start() {
 /// No fix exists: the service has the state and the inputs of a run in which batch 1 never came.
 #[tokio::test]
 #[should_panic(expected = "known issue")]
-async fn with_no_witness_left_a_published_batch_is_still_final() {
+async fn with_nobody_left_who_remembers_a_published_batch_is_still_final() {
     let service = Service::start(SMALL).await;
     put_the_disk_back(&service).await;
     service.cluster.fleet.workers().iter().for_each(|worker| worker.process.kill());

@@ -16,32 +16,32 @@ use super::{Memory, sources};
 
 const READS_AT_ONCE: usize = 8;
 
-/// Tenants who have the same circuit share its audits. One counts only for those who asked before
+/// Tenants who have the same circuit share its checks. One counts only for those who asked before
 /// it began, so each call finds any damage that is older than itself.
 #[derive(Default)]
-pub struct Audits(Mutex<BTreeMap<Digest, Weak<Latest>>>);
+pub struct KeyChecks(Mutex<BTreeMap<Digest, Weak<Latest>>>);
 
-/// The digest of the cut key that was last found whole, and when that audit began.
+/// The digest of the cut key that was last found whole, and when that check began.
 type Latest = tokio::sync::Mutex<Option<(Digest, Instant)>>;
 
-/// One call's claim to an audit of a circuit.
-pub struct Audit {
+/// One call's claim to a check of a circuit.
+pub struct KeyCheck {
     circuit: Digest,
     asked: Instant,
     latest: Arc<Latest>,
 }
 
-impl Audits {
-    pub fn ask(&self, circuit: Digest) -> Audit {
+impl KeyChecks {
+    pub fn ask(&self, circuit: Digest) -> KeyCheck {
         let mut all = self.0.lock().expect("no holder panics");
         all.retain(|_, latest| latest.strong_count() > 0);
         let latest = all.get(&circuit).and_then(Weak::upgrade).unwrap_or_default();
         all.insert(circuit, Arc::downgrade(&latest));
-        Audit { circuit, asked: Instant::now(), latest }
+        KeyCheck { circuit, asked: Instant::now(), latest }
     }
 }
 
-impl Audit {
+impl KeyCheck {
     /// Reads every blob of the circuit. A loss is an error unless a good copy was at hand to mend it.
     pub async fn run(
         &self,
@@ -97,17 +97,17 @@ mod tests {
     use super::*;
 
     #[tokio::test]
-    async fn an_audit_counts_only_for_the_same_keys_and_for_those_who_had_asked() {
-        let (audits, [circuit, cut, other]) =
-            (Audits::default(), [1, 2, 3].map(|it| Digest([it; 32])));
+    async fn a_check_counts_only_for_the_same_keys_and_for_those_who_had_asked() {
+        let (checks, [circuit, cut, other]) =
+            (KeyChecks::default(), [1, 2, 3].map(|it| Digest([it; 32])));
         let (sound, damaged) = (|| ready(Ok(())), || ready(Err("damaged")));
         for (asks_first, its_cut, result) in
             [(true, cut, sound()), (false, cut, damaged()), (true, other, damaged())]
         {
-            let (first, early) = (audits.ask(circuit), audits.ask(circuit));
+            let (first, early) = (checks.ask(circuit), checks.ask(circuit));
             sleep(Duration::from_millis(20));
             first.unless_shared(cut, sound()).await.unwrap();
-            let second = if asks_first { early } else { audits.ask(circuit) };
+            let second = if asks_first { early } else { checks.ask(circuit) };
             assert_eq!(second.unless_shared(its_cut, damaged()).await, result.await);
         }
     }
