@@ -16,6 +16,8 @@ pub struct Source {
     pub digest: Digest,
     /// Its key in the blob store. The gateway replaces that with what the worker may use: a URL
     /// that reads this one blob, or nothing if it must be fetched through the coordinator.
+    /// The core leaves it empty if the worker should have the input. A slice's key has then been
+    /// given earlier in the session.
     pub key: String,
     /// Its length.
     pub bytes: u64,

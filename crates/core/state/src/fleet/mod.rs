@@ -204,8 +204,13 @@ impl Fleet {
         let mut given_up = Vec::new();
         while let Some(command) = self.scheduler.next_command() {
             match command {
-                Command::Ask { worker, run, chunk, request: digest, priority, is_hedge: hedge } => {
-                    let (request, sources, attempt, barrier) = proving.request(run, chunk);
+                Command::Ask { worker, run, chunk, request: digest, priority, is_hedge: hedge, has_inputs } => {
+                    let (request, places, attempt, barrier) = proving.request(run, chunk);
+                    let kinds = request.query.reads();
+                    let sources = match has_inputs {
+                        true => places.bare_sources(chunk, kinds),
+                        false => places.sources(chunk, kinds).into_iter().map(|it| it.1).collect(),
+                    };
                     let span = Span {
                         worker,
                         chunk,

@@ -107,10 +107,30 @@ impl Places {
         keys.chain(slices).filter(|(kind, _)| kinds.contains(kind)).collect()
     }
 
+    /// The same without their keys in the store, for a worker that has them all.
+    pub(crate) fn bare_sources(&self, chunk: u32, kinds: &[InputKind]) -> Vec<Source> {
+        let slices =
+            self.of_chunk(chunk).expect("a chunk is asked only once its slices are stored");
+        let mut sources = Vec::with_capacity(1 + 2 * slices.len());
+        let slices = (slices.into_iter())
+            .map(|it| (Input { kind: InputKind::Slice, digest: it.digest }, it.bytes));
+        let all = self.spec.key.keys_at(self.array.place(chunk)).chain(slices);
+        sources.extend(
+            all.filter(|(input, _)| kinds.contains(&input.kind))
+                .map(|(Input { digest, .. }, bytes)| Source { digest, key: String::new(), bytes }),
+        );
+        sources
+    }
+
     /// `None` until all of them are stored.
     pub fn of_chunk(&self, chunk: u32) -> Option<Vec<SliceRef>> {
         let range = self.array.place(chunk).range();
         let number = |witness| keys::slice_number(range, witness as u16, self.spec.witnesses);
-        self.array.witnesses(chunk).map(|witness| self.slices[number(witness) as usize]).collect()
+        let all = self.array.witnesses(chunk).map(|witness| self.slices[number(witness) as usize]);
+        let mut slices = Vec::with_capacity(all.len());
+        for slice in all {
+            slices.push(slice?);
+        }
+        Some(slices)
     }
 }

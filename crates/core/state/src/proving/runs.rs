@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, mem::take, sync::Arc};
 
 use shardproof_accountable::{Computation, Durable, Failure, Head, Next, Output, Record, Run};
-use shardproof_protocol::{Id, Reply, Request, Source};
+use shardproof_protocol::{Id, Reply, Request};
 use shardproof_prover::{Plan, Refusal};
 use shardproof_scheduler::{Answered, Demand, Workload};
 use shardproof_verifier::Fr;
@@ -182,12 +182,11 @@ impl Proving {
         self.runs.keys().filter_map(|&id| self.demand(id)).collect()
     }
 
-    /// A wanted request, with its sources, attempt and barrier.
-    pub fn request(&self, id: Id, chunk: u32) -> (Arc<Request>, Vec<Source>, u32, usize) {
+    /// A wanted request, with the places of its inputs, its attempt and its barrier.
+    pub fn request(&self, id: Id, chunk: u32) -> (Arc<Request>, &Places, u32, usize) {
         let Live { run, places, .. } = &self.runs[&id];
         let (barrier, request) = run.request(chunk).expect("only what is wanted is asked");
-        let sources = places.sources(chunk, request.query.reads()).into_iter().map(|(_, at)| at);
-        (request.clone(), sources.collect(), run.journal().attempt(), barrier)
+        (request.clone(), places, run.journal().attempt(), barrier)
     }
 
     /// Returns whether it was the first reply to a wanted request.

@@ -2,7 +2,8 @@
 //!
 //! A slice that is in this coordinator's memory travels inside the order, and costs no round trip.
 //! Any other input gets a URL of the blob store, if that limits its uses, and otherwise a voucher for
-//! the other coordinators. With neither, or if that fails, the worker asks us.
+//! the other coordinators. With neither, or if that fails, the worker asks us. So it does for an input
+//! that it was thought to have, as at every barrier but the first.
 
 use std::time::Duration;
 
@@ -33,7 +34,7 @@ pub(super) fn message(
         Order::Calculate(commission) => Some(&mut commission.sources),
         _ => None,
     };
-    if let Some(sources) = sources {
+    if let Some(sources) = sources.filter(|all| all.iter().all(|it| !it.key.is_empty())) {
         let mut room = ENCLOSED_BYTES;
         let enclose = |(source, &is_new): (&Source, _)| {
             let fits = is_new && source.bytes <= room;

@@ -11,6 +11,8 @@ use shardproof_protocol::{Address, Id, Order, Source};
 use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 
+use crate::keys;
+
 /// A grant that no order has named for this long is forgotten.
 const GRANT_LIFE: Duration = Duration::from_secs(3600);
 /// A worker tries twice, and twice more if its disk damages the copy. So orders bound downloads.
@@ -91,9 +93,21 @@ impl Grants {
     /// Says of each of the order's sources whether it had not been granted before.
     pub fn apply(&self, order: &Order) -> Vec<bool> {
         let (mut entries, named) = (lock(&self.entries), Instant::now());
-        let mut grant = |source: &Source, run| {
-            let entry = Entry { source: source.clone(), named, fetches_left: FETCHES_AN_ORDER };
-            entries.insert((source.digest, run), entry).is_none()
+        let mut grant = |source: &Source, run: Option<Id>| {
+            let (name, mut source) = ((source.digest, run), source.clone());
+            let is_bare = source.key.is_empty();
+            // The worker should have it, but may yet lose it. It then asks us.
+            if is_bare {
+                if let Some(earlier) = entries.get_mut(&name) {
+                    (earlier.named, earlier.fetches_left) = (named, FETCHES_AN_ORDER);
+                    return false;
+                } else if run.is_some() {
+                    return false;
+                }
+                source.key = keys::key(source.digest);
+            }
+            let entry = Entry { source, named, fetches_left: FETCHES_AN_ORDER };
+            entries.insert(name, entry).is_none() && !is_bare
         };
         match order {
             Order::Assign { request, sources, .. } => {

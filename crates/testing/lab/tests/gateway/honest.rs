@@ -191,3 +191,33 @@ async fn a_false_slice_does_not_stand_in_for_another_tenants_inputs() {
     })
     .await;
 }
+
+/// As when a worker has lost inputs that it was thought to hold.
+#[tokio::test]
+async fn an_order_with_bare_sources_grants_its_keys_and_only_the_slices_that_were_named() {
+    patiently(async {
+        let site = Site::new();
+        let coordinator = Coordinator::start(site.open_admission()).await;
+        let (mut joins, _worker) = (coordinator.lead(1), site.worker(&[&coordinator]));
+        let mut session = joins.recv().await.unwrap();
+        let mut is_answered = async |change: fn(&mut [Source])| {
+            let mut order = STORE.assign(&wires(0), 0);
+            let Order::Assign { sources, .. } = &mut order else { unreachable!() };
+            change(sources);
+            session.orders.send(order).await.unwrap();
+            loop {
+                match session.report().await.unwrap() {
+                    Report::Reply(_) => return true,
+                    Report::Dropped { .. } => return false,
+                    _ => {}
+                }
+            }
+        };
+        let bare = |all: &mut [Source]| all.iter_mut().for_each(|it| it.key.clear());
+        assert!(!is_answered(bare).await);
+        // This names the slice. It is too large for the worker, which therefore fetches nothing.
+        assert!(!is_answered(|all| all[0].bytes = 1 << 60).await);
+        assert!(is_answered(bare).await);
+    })
+    .await;
+}

@@ -366,7 +366,7 @@ impl World {
 
     fn obey(&mut self, command: Command) {
         match command {
-            Command::Ask { worker, run, chunk, request, priority, is_hedge } => {
+            Command::Ask { worker, run, chunk, request, priority, is_hedge, .. } => {
                 self.tally.requests += 1;
                 self.tally.hedges += u64::from(is_hedge);
                 let Job { barrier, ref workload, .. } = self.jobs[&run];
