@@ -8,6 +8,7 @@ pub mod cells;
 pub mod certificate;
 mod collector;
 pub mod connection_limits;
+mod core_time;
 mod cut_keys;
 mod driver;
 pub mod evidence;
@@ -38,6 +39,7 @@ pub use shardproof_state::{
 pub use self::{
     cells::Cells,
     core::Policy,
+    core_time::CoreTime,
     driver::recover,
     leader::{Leader, Opened, Session, Tab, Witness},
     node::Node,

@@ -204,7 +204,15 @@ impl Fleet {
         let mut given_up = Vec::new();
         while let Some(command) = self.scheduler.next_command() {
             match command {
-                Command::Ask { worker, run, chunk, request: digest, priority, is_hedge: hedge, has_inputs } => {
+                Command::Ask {
+                    worker,
+                    run,
+                    chunk,
+                    request: digest,
+                    priority,
+                    is_hedge: hedge,
+                    has_inputs,
+                } => {
                     let (request, places, attempt, barrier) = proving.request(run, chunk);
                     let kinds = request.query.reads();
                     let sources = match has_inputs {

@@ -9,9 +9,10 @@ use axum::{Router, extract::State, routing::get};
 use futures::future::join_all;
 use prometheus::proto::{self, MetricFamily};
 use prometheus::{
-    Counter, Gauge, GaugeVec, Histogram, IntCounterVec, Opts, Result, TextEncoder, core::Collector,
+    Counter, CounterVec, Gauge, GaugeVec, Histogram, IntCounterVec, Opts, Result, TextEncoder,
+    core::Collector,
 };
-use shardproof_coordinator::Node;
+use shardproof_coordinator::{CoreTime, Node};
 use shardproof_protocol::api::{Capacity, Latency, Overview, WorkerState, WorkerStatus};
 use shardproof_store::Blobs;
 use tokio::time::timeout;
@@ -64,16 +65,21 @@ fn label(series: &mut proto::Metric, cell: usize) {
 async fn cell(node: &Node) -> Families {
     let seen = async {
         let leader = node.leader()?;
-        futures::try_join!(leader.overview(), leader.known_workers(), leader.capacity())
+        futures::try_join!(
+            leader.overview(),
+            leader.known_workers(),
+            leader.capacity(),
+            leader.core_time()
+        )
     };
     let seen = timeout(PATIENCE, seen).await.ok().and_then(|seen| seen.ok());
     let mut page = bucket(node.blobs())?;
     page.extend(single("leader", "Whether this coordinator leads.", seen.is_some().into())?);
-    if let Some((all, workers, capacity)) = seen {
+    if let Some((all, workers, capacity, time)) = seen {
         for (name, help, value) in singles(&all, &workers, &capacity) {
             page.extend(single(name, help, value)?);
         }
-        page.extend([jobs(&all)?, fleet(&workers)?, latency(&all.latency)?].concat());
+        page.extend([jobs(&all)?, fleet(&workers)?, latency(&all.latency)?, core(&time)?].concat());
     }
     Ok(page)
 }
@@ -143,6 +149,15 @@ fn bucket(blobs: &Blobs) -> Families {
     // The encoder refuses a family with no series.
     let families = [requests.collect(), bytes.collect()].concat().into_iter();
     Ok(families.filter(|family| !family.get_metric().is_empty()).collect())
+}
+
+fn core(time: &CoreTime) -> Families {
+    let help = "The core's busy time, by what it was doing.";
+    let parts = CounterVec::new(named("core_part_seconds_total", help), &["part"])?;
+    time.parts().for_each(|(part, it)| parts.with_label_values(&[part]).inc_by(it.as_secs_f64()));
+    let steps = single("core_steps_total", "Times that the core was woken.", time.steps as f64)?;
+    let long = single("core_long_steps_total", "Steps of over 50 ms.", time.long_steps as f64)?;
+    Ok([parts.collect(), steps, long].concat())
 }
 
 fn jobs(all: &Overview) -> Families {

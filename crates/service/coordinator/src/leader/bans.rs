@@ -120,7 +120,7 @@ impl Leader {
 
     /// The counts that an operator is shown. It waits for no mark, since the bucket may be at fault.
     pub async fn overview(&self) -> Result<Overview> {
-        let core_busy_us = self.peek(|driver| driver.busy.as_micros() as u64).await?;
+        let core_busy_us = self.core_time().await?.total().as_micros() as u64;
         let overview = self.call(|core| core.overview()).await?;
         let unmarked = self.unmarked_verdicts();
         let numbers = unmarked.iter().filter_map(|it| Some(key::parse_verdict(it)?.0));

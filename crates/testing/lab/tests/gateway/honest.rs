@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use shardproof_lab::stores::Stores;
-use shardproof_protocol::{Dropped, Hello, Order, Recall, Report};
+use shardproof_protocol::{Dropped, Hello, Order, Recall, Report, Source};
 use shardproof_store::Blobs;
 use shardproof_worker::fixture::{RUN, digests};
 use shardproof_worker::{Action, Core, Departure, Event, Logic};
@@ -216,7 +216,8 @@ async fn an_order_with_bare_sources_grants_its_keys_and_only_the_slices_that_wer
         let bare = |all: &mut [Source]| all.iter_mut().for_each(|it| it.key.clear());
         assert!(!is_answered(bare).await);
         // This names the slice. It is too large for the worker, which therefore fetches nothing.
-        assert!(!is_answered(|all| all[0].bytes = 1 << 60).await);
+        let huge = |all: &mut [Source]| (all[0].digest.0, all[0].bytes) = ([0; 32], 1 << 60);
+        assert!(!is_answered(huge).await);
         assert!(is_answered(bare).await);
     })
     .await;
