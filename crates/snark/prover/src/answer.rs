@@ -108,11 +108,20 @@ impl Answer {
     /// Whether [`Self::from_bytes`] would give an answer that is not a refusal. It is much quicker
     /// for the long answers, whose scalars need only be compared with the modulus.
     pub fn is_share(place: Place, layout: Layout, query: &Query, bytes: &[u8]) -> bool {
+        let [0, rest @ ..] = bytes else { return false };
+        let mut reader = Reader::new(rest);
         let scalars = match query {
             _ if !query.fits(place, layout) => return false,
             Query::Lanes { width, .. } => Shape::of_lanes(layout, *width).points(),
             Query::Rounds { width, .. } => grid_length(place, layout, *width),
             Query::Table { r, .. } => layout.width() << (place.variables() - r.len()),
+            Query::Open { stage, .. } => {
+                let (points, scalars) = stage.shape(place);
+                if (0..points).any(|_| reader.g1().is_err()) {
+                    return false;
+                }
+                scalars
+            }
             _ => {
                 return !matches!(
                     Self::from_bytes(place, layout, query, bytes),
@@ -120,7 +129,7 @@ impl Answer {
                 );
             }
         };
-        let [0, words @ ..] = bytes else { return false };
+        let words = reader.rest();
         let largest = scalar_word(&-Fr::from(1));
         words.len() == 32 * scalars
             && words.as_chunks().0.iter().all(|word| word[0] < largest[0] || *word <= largest)

@@ -64,15 +64,21 @@ pub struct Request {
 impl Request {
     /// The request's one encoding.
     pub fn to_bytes(&self) -> Vec<u8> {
-        let Self { job, scheme, place, inputs, query, is_extended } = self;
+        self.to_bytes_with(&self.query.to_bytes())
+    }
+
+    /// The same, given the query's encoding, which all requests of a barrier share.
+    pub(crate) fn to_bytes_with(&self, query: &[u8]) -> Vec<u8> {
+        let Self { job, scheme, place, inputs, query: _, is_extended } = self;
         let tag = TAGS.iter().find(|(_, kind)| *kind == (place.stack.is_some(), *is_extended));
-        let mut out = tag.expect("each kind has a tag").0.to_vec();
+        let mut out = Vec::with_capacity(80 + job.tenant.len() + 33 * inputs.len() + query.len());
+        out.extend(tag.expect("each kind has a tag").0);
         job.write(&mut out);
         out.extend([*scheme as u8, place.log_rows, place.log_chunk]);
         out.extend(place.chunk.to_be_bytes());
         place.stack.iter().for_each(|stack| stack.write(&mut out));
         inputs.write(&mut out);
-        out.extend(query.to_bytes());
+        out.extend(query);
         out
     }
 

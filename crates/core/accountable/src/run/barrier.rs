@@ -72,10 +72,17 @@ pub struct Question {
 }
 
 impl Seat {
-    fn new(assignment: &Assignment, combiner: &Combiner, chunk: u32, state: State) -> Self {
+    /// `query` is the encoding of the combiner's.
+    fn new(
+        assignment: &Assignment,
+        combiner: &Combiner,
+        query: &[u8],
+        chunk: u32,
+        state: State,
+    ) -> Self {
         let request = assignment.inputs[chunk as usize].as_ref().map(|_| {
             let request = assignment.request(chunk, combiner.query());
-            let digest = request.digest();
+            let digest = Digest::of(&request.to_bytes_with(query));
             (Arc::new(request), digest)
         });
         Self { request, state }
@@ -216,7 +223,7 @@ impl Run {
         known.resize(self.assignment.chunks() as usize, None);
         let seat = |(chunk, known): (u32, Option<Answered>)| {
             let state = known.map_or(State::Wanted, State::Answered);
-            Seat::new(&self.assignment, &combiner, chunk, state)
+            Seat::new(&self.assignment, &combiner, &query, chunk, state)
         };
         let seats = (0..).zip(known).map(seat).collect();
         self.barrier = Some(Barrier { combiner, seats, is_repeat, is_spoiled: false });
@@ -227,7 +234,9 @@ impl Run {
 
     pub(super) fn inputs_arrived(&mut self, chunk: u32) {
         if let Some(Barrier { combiner, seats, .. }) = &mut self.barrier {
-            seats[chunk as usize] = Seat::new(&self.assignment, combiner, chunk, State::Wanted);
+            let query = combiner.query().to_bytes();
+            seats[chunk as usize] =
+                Seat::new(&self.assignment, combiner, &query, chunk, State::Wanted);
             self.has_news = true;
         }
     }

@@ -6,6 +6,7 @@ use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 use futures::{FutureExt, future::join_all, future::select_all};
+use shardproof_circuit::Digest;
 use shardproof_protocol::api::ErrorCode;
 use shardproof_protocol::wire::{MAX_SEEN, SEEN_HEADER, pb};
 use shardproof_protocol::{Address, Admitted, NotAdmitted, Order, Report};
@@ -201,12 +202,12 @@ impl Session {
         let down = async {
             while let Some(order) = unsent.recv().await {
                 let last = matches!(order, Order::Dismiss { .. });
-                if let Order::Assign { request, .. } = &order {
-                    *last_asked() = Some(request.digest());
-                }
                 toll.ordered(&order);
                 let is_new = grants.apply(&order);
                 let message = delivery::message(counter, *worker, order, &is_new);
+                if let Some(pb::to_worker::Kind::Assign(assign)) = &message.kind {
+                    *last_asked() = Some(Digest::of(&assign.request));
+                }
                 if outbox.send(Ok(pb::ToWorker { mark: news(), ..message })).await.is_err() || last
                 {
                     break;

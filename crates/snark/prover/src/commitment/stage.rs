@@ -70,7 +70,7 @@ impl Stage {
     }
 
     /// How many points and scalars a share has, at a place that exists.
-    pub(super) fn shape(&self, place: Place) -> (usize, usize) {
+    pub(crate) fn shape(&self, place: Place) -> (usize, usize) {
         match self {
             Self::Quotients => (place.log_chunk.into(), 0),
             Self::Fold => (0, 1 << Layout::of(place).log_width()),
