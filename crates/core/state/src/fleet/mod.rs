@@ -213,8 +213,8 @@ impl Fleet {
                     is_hedge: hedge,
                     has_inputs,
                 } => {
-                    let (request, places, attempt, barrier) = proving.request(run, chunk);
-                    let kinds = request.query.reads();
+                    let (request, attempt, barrier) = proving.request(run, chunk);
+                    let (places, kinds) = (proving.places(run), request.query.reads());
                     let sources = match has_inputs {
                         true => places.bare_sources(chunk, kinds),
                         false => places.sources(chunk, kinds).into_iter().map(|it| it.1).collect(),

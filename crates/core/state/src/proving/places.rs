@@ -127,7 +127,7 @@ impl Places {
         let range = self.array.place(chunk).range();
         let number = |witness| keys::slice_number(range, witness as u16, self.spec.witnesses);
         let all = self.array.witnesses(chunk).map(|witness| self.slices[number(witness) as usize]);
-        let mut slices = Vec::with_capacity(all.len());
+        let mut slices = Vec::with_capacity(self.array.stacking().group_size());
         for slice in all {
             slices.push(slice?);
         }

@@ -182,11 +182,15 @@ impl Proving {
         self.runs.keys().filter_map(|&id| self.demand(id)).collect()
     }
 
-    /// A wanted request, with the places of its inputs, its attempt and its barrier.
-    pub fn request(&self, id: Id, chunk: u32) -> (Arc<Request>, &Places, u32, usize) {
-        let Live { run, places, .. } = &self.runs[&id];
+    /// A wanted request, with its attempt and barrier.
+    pub fn request(&self, id: Id, chunk: u32) -> (Arc<Request>, u32, usize) {
+        let run = &self.runs[&id].run;
         let (barrier, request) = run.request(chunk).expect("only what is wanted is asked");
-        (request.clone(), places, run.journal().attempt(), barrier)
+        (request.clone(), run.journal().attempt(), barrier)
+    }
+
+    pub(crate) fn places(&self, id: Id) -> &Places {
+        &self.runs[&id].places
     }
 
     /// Returns whether it was the first reply to a wanted request.

@@ -214,7 +214,7 @@ async fn one_liar_cannot_use_up_the_audit_of_an_unproved_run() {
     service.run(500 * MILLISECOND, lies).await;
     let run = service.core.proving(|it| it.demands()[0].workload.job.run);
     for chunk in 0..CHUNKS {
-        let (request, _, _, barrier) = service.core.proving(|it| it.request(run, chunk));
+        let (request, _, barrier) = service.core.proving(|it| it.request(run, chunk));
         let answer = service.cut.chunk(0).answer(&request.query, Some(&service.cut.basis(0)));
         let liar = Identity::from_seed([0; 32]);
         let reply = Reply::sign(&liar, request.digest(), answer.to_bytes().into());

@@ -777,7 +777,7 @@ async fn with_junk_about_a_destroyed_slice(hands_back: fn(u8, Bytes) -> Option<B
     service.held.extend((0..4).map(|worker| (worker, run, 0)));
     service.hands_back = hands_back;
     service.damage_slice(0).await;
-    let barrier = service.core.proving(|it| it.request(run, 0).3);
+    let barrier = service.core.proving(|it| it.request(run, 0).2);
     service.sign_junk_at(barrier, 0, false);
     service.run(SECOND, |_, _| Vec::new()).await;
     service.skip_and_wait().await;

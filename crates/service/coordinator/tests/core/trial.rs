@@ -186,7 +186,7 @@ impl Trial {
                     _ => {}
                 }
             } else if let Some((chunk, is_last, is_repeat, set_aside)) = wanted {
-                let (request, _, attempt, barrier) = proving.request(run, chunk);
+                let (request, attempt, barrier) = proving.request(run, chunk);
                 if Some(barrier) == self.cancelled_at {
                     commit(proving.end(run));
                     continue;

@@ -284,7 +284,7 @@ async fn with_two_trials_of_one_liar() -> Service {
     service.run(20 * MILLISECOND, truth).await;
     let run = service.core.proving(|it| it.demands()[0].workload.job.run);
     for (chunk, liar) in [(0, 10), (1, 11), (2, 11)] {
-        let (request, _, _, barrier) = service.core.proving(|it| it.request(run, chunk));
+        let (request, _, barrier) = service.core.proving(|it| it.request(run, chunk));
         let answer = service.cut.chunk(7).answer(&request.query, Some(&service.cut.basis(7)));
         let liar = Identity::from_seed([liar; 32]);
         let reply = Reply::sign(&liar, request.digest(), answer.to_bytes().into());
