@@ -107,7 +107,7 @@ pub fn spare(slices: &[(InputKind, Source)]) -> String {
 
 /// Many slices in one blob.
 pub fn pack(id: Id, digest: Digest) -> String {
-    format!("{}/pack-{digest}", upload(id))
+    format!("{UPLOADS}/{id}/pack-{digest}")
 }
 
 /// The folder that one token's URL for a pack writes to. A URL cannot be taken back, so no job's

@@ -15,7 +15,10 @@ macro_rules! name {
 
         impl fmt::Display for $name {
             fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-                write!(f, "{}{}", $prefix, hex::encode(self.0))
+                let mut digits = [0; 2 * size_of::<$name>()];
+                hex::encode_to_slice(self.0, &mut digits).expect("there is room");
+                f.write_str($prefix)?;
+                f.write_str(str::from_utf8(&digits).expect("digits are ASCII"))
             }
         }
 

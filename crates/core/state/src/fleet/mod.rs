@@ -20,7 +20,7 @@ use crate::{
     keys,
     lots::Candidate,
     panics::Handling,
-    proving::Proving,
+    proving::{Held, Proving},
     records::Convict,
     time::{MILLISECOND, Time},
 };
@@ -211,14 +211,13 @@ impl Fleet {
                     request: digest,
                     priority,
                     is_hedge: hedge,
-                    has_inputs,
+                    has_keys,
+                    has_slices,
                 } => {
                     let (request, attempt, barrier) = proving.request(run, chunk);
-                    let (places, kinds) = (proving.places(run), request.query.reads());
-                    let sources = match has_inputs {
-                        true => places.bare_sources(chunk, kinds),
-                        false => places.sources(chunk, kinds).into_iter().map(|it| it.1).collect(),
-                    };
+                    let held = Held { keys: has_keys, slices: has_slices };
+                    let sources =
+                        proving.places(run).for_worker(chunk, request.query.reads(), held);
                     let span = Span {
                         worker,
                         chunk,

@@ -29,6 +29,7 @@ use shardproof_protocol::{Address, Id, Recall, api::Overview};
 use shardproof_prover::Grouping;
 use shardproof_writes::{MAX_WRITES, Write};
 
+pub(crate) use self::places::Held;
 pub use self::{
     acceptance::Acceptance,
     places::{Places, chunk_keys, slice_source},

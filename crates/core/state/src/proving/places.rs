@@ -23,6 +23,13 @@ pub struct Places {
     pub slices: Vec<Option<SliceRef>>,
 }
 
+/// Which of a request's inputs its worker is taken to have.
+#[derive(Clone, Copy)]
+pub(crate) struct Held {
+    pub keys: bool,
+    pub slices: bool,
+}
+
 /// The keys of a batch's chunks, as the scheduler knows them. Batches with as many lanes have the
 /// same keys chunk by chunk, for as long as both have chunks.
 fn array_keys(cut: Digest, key: &CutKey, array: Array) -> Keys {
@@ -107,18 +114,23 @@ impl Places {
         keys.chain(slices).filter(|(kind, _)| kinds.contains(kind)).collect()
     }
 
-    /// The same without their keys in the store, for a worker that has them all.
-    pub(crate) fn bare_sources(&self, chunk: u32, kinds: &[InputKind]) -> Vec<Source> {
+    /// The same for an order, with no place in the store for what the worker holds. Naming and signing
+    /// those at every barrier would cost the leader more than all else about a request.
+    pub(crate) fn for_worker(&self, chunk: u32, kinds: &[InputKind], held: Held) -> Vec<Source> {
         let slices =
             self.of_chunk(chunk).expect("a chunk is asked only once its slices are stored");
+        let bare = |digest, bytes| Source { digest, key: String::new(), bytes };
         let mut sources = Vec::with_capacity(1 + 2 * slices.len());
-        let slices = (slices.into_iter())
-            .map(|it| (Input { kind: InputKind::Slice, digest: it.digest }, it.bytes));
-        let all = self.spec.key.keys_at(self.array.place(chunk)).chain(slices);
-        sources.extend(
-            all.filter(|(input, _)| kinds.contains(&input.kind))
-                .map(|(Input { digest, .. }, bytes)| Source { digest, key: String::new(), bytes }),
-        );
+        let keys = self.spec.key.keys_at(self.array.place(chunk));
+        for key @ (input, bytes) in keys.filter(|(input, _)| kinds.contains(&input.kind)) {
+            sources.push(if held.keys { bare(input.digest, bytes) } else { key_source(key) });
+        }
+        for slice in slices.into_iter().filter(|_| kinds.contains(&InputKind::Slice)) {
+            sources.push(match held.slices {
+                true => bare(slice.digest, slice.bytes),
+                false => slice_source(self.spec.upload, slice).1,
+            });
+        }
         sources
     }
 

@@ -3,7 +3,7 @@
 //! A slice that is in this coordinator's memory travels inside the order, and costs no round trip.
 //! Any other input gets a URL of the blob store, if that limits its uses, and otherwise a voucher for
 //! the other coordinators. With neither, or if that fails, the worker asks us. So it does for an input
-//! that it was thought to have, as at every barrier but the first.
+//! that it was thought to have.
 
 use std::time::Duration;
 
@@ -34,7 +34,7 @@ pub(super) fn message(
         Order::Calculate(commission) => Some(&mut commission.sources),
         _ => None,
     };
-    if let Some(sources) = sources.filter(|all| all.iter().all(|it| !it.key.is_empty())) {
+    if let Some(sources) = sources {
         let mut room = ENCLOSED_BYTES;
         let enclose = |(source, &is_new): (&Source, _)| {
             let fits = is_new && source.bytes <= room;
@@ -42,7 +42,8 @@ pub(super) fn message(
             data.inspect(|_| room -= source.bytes).map(|data| data.to_vec())
         };
         enclosed = sources.iter().zip(is_new).map(enclose).collect();
-        sources.chunk_by_mut(are_neighbours).for_each(|sources| link(counter, worker, sources));
+        let named = sources.chunk_by_mut(are_neighbours).filter(|it| !it[0].key.is_empty());
+        named.for_each(|sources| link(counter, worker, sources));
     }
     pb::ToWorker::from(order).enclosing(enclosed)
 }
