@@ -196,8 +196,12 @@ async fn a_false_slice_does_not_stand_in_for_another_tenants_inputs() {
 #[tokio::test]
 async fn an_order_with_bare_sources_grants_its_keys_and_only_the_slices_that_were_named() {
     patiently(async {
-        let site = Site::new();
-        let coordinator = Coordinator::start(site.open_admission()).await;
+        let (site, blobs) = (Site::new(), filled(Blobs::in_memory()).await);
+        for key in &digests(&wires(0))[..2] {
+            let name = shardproof_coordinator::keys::key(*key);
+            blobs.put(&name, STORE.0[key].clone()).await.unwrap();
+        }
+        let coordinator = Coordinator::on(site.open_admission(), blobs.clone(), blobs);
         let (mut joins, _worker) = (coordinator.lead(1), site.worker(&[&coordinator]));
         let mut session = joins.recv().await.unwrap();
         let mut is_answered = async |change: fn(&mut [Source])| {
