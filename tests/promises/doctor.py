@@ -479,7 +479,7 @@ DOCTORS = {
     "P64": lambda r: cut(r, "rollback", "both-back", "P64", 0),
     "P65": lambda r: cut(r, "restore", "etcd-lost", "P65", 0),
     "P66": old_history,
-    **{promise: missed(promise) for promise in ("P69", "P76", "P77")},
+    **{promise: missed(promise) for promise in ("P69", "P76", "P77", "P117")},
     "P71": held_job,
     "P72": forced_election,
     "P73": lambda r: add(r, {"kind": "out-of-memory", "node": "coordinator0", "mib": 4096}),

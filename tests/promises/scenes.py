@@ -10,12 +10,12 @@ import time
 from contextlib import contextmanager, suppress
 
 from clients import LIVE, Batch, Caller, Circuit
-from cluster import now, sh
+from cluster import Node, now, sh
 from hostile import Hostile
 from programs import SLOT_S, blake3
 
 SCENES = ["hostile", "bad-blobs", "slow-store", "large-lie", "sitter"]
-BLOBS = ["pack", "shard", "cut_key", "copies"]
+BLOBS = ["pack", "shard", "cut_key", "copies", "slice_of_a_lie"]
 SLOW_LINK = "20mbit"
 
 
@@ -156,6 +156,8 @@ class Scenes:
         with self.scene("bad-blobs", name=f"bad {kind}"):
             if kind == "copies":
                 return self.damage_first_copies()
+            if kind == "slice_of_a_lie":
+                return self.lie_about_a_lost_slice()
             if not (fresh := self.circuit("random", 12, 5 if kind == "cut_key" else 10, "powers")):
                 return
             batch = fresh()
@@ -182,6 +184,42 @@ class Scenes:
                     mend = lambda: self.tenant.register(self.caller, batch.circuit, keep=False)
                     self.expect("P76", "a circuit whose shard gives errors is registered again", mend)
             self.expect("P76", f"a batch is proved after its {kind} gave errors", self.proves(batch))
+
+    def lie_about_a_lost_slice(self) -> None:
+        """Only the workers still have the witness when one of them gives a false opening. It is never sent again."""
+        c, liar = self.cluster, self.cluster.extras["liar"][0]
+        if not (fresh := self.circuit("random", 14, 10, "powers")) or not self.world.slicer.slice(batch := fresh()):
+            return
+        with self.paused(c.workers[2:], "hold", "release"):
+            self.world.writing.clear()  # Or it would be convicted for another job.
+            try:
+                self.cast(liar, "honest")
+                for _ in range(2):
+                    self.until(self.proves(fresh()), 20)
+                is_busy = self.logged(liar)
+                self.until(lambda: (time.sleep(5), not is_busy())[1], 20)  # With the last spans.
+                self.direct(liar, "wait:20")
+                job, before = {"tenant": self.tenant.name, "batch": self.tenant.top}, set(self.stored("_uploads/"))
+                has_slice, has_lied = self.logged(liar, **job, step="rounds"), self.logged(liar, **job, event="lie")
+                if self.send(batch, "slices") is None or not self.until(has_slice, 6, 0.002):
+                    return
+                with self.paused(c.workers + c.rented + [liar]):
+                    self.direct(liar, "lie:open")
+                    for key in set(self.stored("_uploads/")) - before:
+                        pack = self.read(key)
+                        if any(data in pack for _, data in batch.sliced["slices"].values()):
+                            self.damage(key, loses=batch.id)
+                    self.forget_caches()
+                if not self.until(has_lied, 20, 0.02):
+                    return
+                time.sleep(0.2)
+                self.direct(liar, "honest")
+                is_convict = lambda: self.listed(liar).get("state") == "faulty"
+                self.until(is_convict, 20)  # It may have the only copy.
+            finally:
+                liar.hold()
+                self.world.writing.set()
+        self.expect("P117", "a liar is convicted though its slice was lost", is_convict)
 
     def damage_first_copies(self):
         """Of what cannot be made again. The readers and the last sweep must find all of it."""
@@ -257,12 +295,12 @@ class Scenes:
         self.cluster.new_identity(node, "honest")
         self.direct(node, behaviour)
         node.release()
+        self.until(lambda: self.listed(node).get("connected"), 10)
 
-        def has_joined():
-            status, workers = self.market.call("workers", "GET", "/v1/workers")
-            return status == 200 and any(each["address"] == node.address and each["connected"] for each in workers)
-
-        self.until(has_joined, 10)
+    def listed(self, node: Node) -> dict:
+        """What the market is told of this worker, if anything."""
+        status, workers = self.market.call("workers", "GET", "/v1/workers")
+        return next((each for each in workers if each["address"] == node.address), {}) if status == 200 else {}
 
     def direct(self, node, behaviour):
         draft = node.control.with_suffix(".new")
