@@ -15,3 +15,12 @@ Ten failed. Replay one with `shardproof-lab simulate --seeds 1 --first SEED` and
 | 1000300953904, 1000301073876 | `--stacked --cells 3` | 199 and 162 s late |
 
 The late ones kept every other promise. The first three had [one cause](bugs/benched-worker-holds-a-job.md), which is fixed. The others had [three](bugs/late-seeds.md#eleven-late-seeds-on-9e9e329c), of which one is open.
+
+## After those fixes
+
+Of every 20 seeds, six were plain, six had `--scheme powers`, three `--stacked`, three `--cells 3`, and two both. Every second thousand had 10^12 added.
+
+| code | seeds | failures |
+|---|---|---|
+| 8882c53f, with 393cc172 and e580f572 | 4,000 from 640000000 | 1000640001934 (`--stacked --cells 3`) was 22 s late, as [three cells took turns at a lone worker](bugs/late-seeds.md#still-open). |
+| b4f68905 | the next 1,750 | none |
