@@ -32,6 +32,7 @@ Two things could still end it, and we provoked neither. Any crash of Wasmtime wo
 
 So the leader uses the cage too, with a child for each thread of a batch. The child now reports why an input fails, and its CPU time. It streams each witness, so only the parent holds one.
 It dies with its parent, and is the kernel's first choice when memory runs out. A child that dies gives `unavailable`, and fails no job.
+What that costs the leader was not measured. The worker's figures above should be near it.
 
 ## What is left
 

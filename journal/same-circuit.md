@@ -16,4 +16,6 @@ That run also registered each circuit in two cuts, and six cells with their own 
 
 A tenant learns nothing new by this. It could already tell from the time that somebody has the very file which it sent.
 
+The time that this saves was not measured.
+
 **What is left.** Each tenant's R1CS is still converted by itself, side by side with the others. Cells share no keys.

@@ -34,6 +34,21 @@ These are core-seconds for 16 witnesses and 2^25 gates, without the first pass o
 
 So a group needs six witnesses. About 40% of what is left copies, compares and transposes pages, and mostly waits for memory. `payments` reads each page 1.8 times, and `sha256` 2.6 times, since the check and the slices each have their own.
 
+## Through the service
+
+The tenant had eight cores of a quiet machine, and a coordinator and 20 workers had the other 24. The commits ran in turn, three times, with three batches each time.
+The command was `shardproof-lab bench --kind KIND --gates 2^25 --witnesses 16 --scheme powers --chunk-size 2^13 --workers 20 --network loopback`.
+
+| seconds: median, and range | cd99431f | 8c16a078 |
+|---|---|---|
+| `payments`, to the acknowledgement | 0.59 (0.52 to 0.63) | 0.42 (0.38 to 0.45) |
+| `payments`, to the proof | 3.58 (3.30 to 4.31) | 3.45 (3.18 to 3.90) |
+| `poseidon`, to the acknowledgement | 0.62 (0.55 to 0.64) | 0.54 (0.47 to 0.57) |
+| `poseidon`, to the proof | 3.40 (3.21 to 3.78) | 3.27 (3.15 to 3.76) |
+
+The gain in a whole job is within the noise. **`sha256` has no such figure:** it came last, and our time limit ended every run first.
+`poseidon` gains little time, probably because a few of its runs have 126,000 constraints, and one thread now checks a run for all the witnesses. We are still about four times above the roofline.
+
 ## What lost
 
 | option | why not |
