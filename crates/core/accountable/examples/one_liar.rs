@@ -37,7 +37,7 @@ impl Worker {
     fn answer(&self, request: &Request, blobs: &Blobs) -> Reply {
         let truth = Workbench::default().answer(request, |digest| blobs.get(&digest).cloned());
         let mut answer = truth.expect("every input is stored").to_bytes();
-        // The lie has the right shape, so nothing shows until the proof fails.
+        // The lie has the right shape, so nobody is blamed until the proof fails.
         if self.is_liar && request.query.name() == "rounds" {
             *answer.last_mut().expect("an answer is not empty") ^= 1;
         }

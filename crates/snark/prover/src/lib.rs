@@ -71,7 +71,7 @@ pub use inputs::{Input, InputKind, Inputs};
 pub use keygen::{ChunksMade, cut_keys, log_slots};
 pub use limits::{MAX_CHUNK_VALUES, MAX_LOG_TABLE, MAX_WIDTH, narrowed};
 pub use local::{Keys, ProveError, Proved};
-pub use localize::{Check, check_chunks, sums_fit};
+pub use localize::{Check, check_chunks, misfits, sums_fit};
 pub use place::{Place, Stack};
 pub use plan::{BarrierPlan, Footprint, Grouping, Outline, Plan, RowSize};
 pub use price::{Cut, Excess, MAX_CHUNK_BYTES, MAX_LOG_CHUNK, MAX_SLICE_BYTES, Price, work_bytes};

@@ -9,7 +9,7 @@ use std::fmt;
 use ark_ff::{AdditiveGroup, Field};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
-use shardproof_verifier::{Argument, Fr, address_shift, column_weights, dot, eq, origin};
+use shardproof_verifier::{Argument, Fr, Wiring, address_shift, column_weights, dot, eq, origin};
 
 use crate::commitment::{Claim, false_claims};
 use crate::grid::{Grid, Shape};
@@ -60,6 +60,20 @@ pub(crate) fn check_answers(key: &CutKey, array: Array, history: &History) -> Ve
         }
     }
     failed
+}
+
+/// The chunks whose answers do not fit each other, in an attempt that lacks its last barrier.
+pub fn misfits(key: &CutKey, array: Array, history: &History) -> Vec<u32> {
+    let is_misfit = |&chunk: &u32| {
+        let own = Vec::from_iter(history.iter().map(|(query, all)| (query, &all[chunk as usize])));
+        let folds_falsely = |Claim { point, value, shares, .. }: Claim| {
+            let fold = &shares[0].1.scalars;
+            bind(fold.clone(), &point[..fold.len().ilog2() as usize]) != [value]
+        };
+        !sum_check_holds(key, array, chunk, &own)
+            || claim(key, array, chunk, &own).is_some_and(folds_falsely)
+    };
+    (0..array.chunks()).into_par_iter().filter(is_misfit).collect()
 }
 
 /// The first check that each of these chunks fails. Each comes with its answer to every query of one attempt.
@@ -172,21 +186,34 @@ pub fn sums_fit(key: &CutKey, array: Array, helper: &Answer, next: (&Query, &Ans
     }
 }
 
+/// As far as `history` goes.
 fn sum_check_holds(key: &CutKey, array: Array, chunk: u32, history: &Own) -> bool {
-    let (
-        Some(helper),
-        [_, steps @ .., table @ (Query::Table { wiring, r: point }, Answer::Table(rows))],
-    ) = (helper_answer(history), split_opening(history).0)
+    let [_, steps @ ..] = split_opening(history).0 else { return false };
+    let Some(
+        last @ (
+            Query::Lanes { rho: point, .. }
+            | Query::Rounds { r: point, .. }
+            | Query::Table { r: point, .. },
+            _,
+        ),
+    ) = steps.last()
     else {
         return false;
     };
-    let (relation, layout) = (&key.verifying.relation, array.layout());
-    let mut argument = Argument { relation, layout, wiring: *wiring, alpha: Fr::ZERO };
+    let wiring = match *last.0 {
+        Query::Rounds { wiring, .. } | Query::Table { wiring, .. } => wiring,
+        // The rounds over lanes read none of these.
+        _ => Wiring { beta: Fr::ZERO, gamma: Fr::ZERO, delta: Fr::ZERO },
+    };
+    let (relation, layout, helper) =
+        (&key.verifying.relation, array.layout(), helper_answer(history));
+    let mut argument = Argument { relation, layout, wiring, alpha: Fr::ZERO };
     let (mut claims, mut bound, mut of_gates, mut z) = ([Fr::ZERO; 3], 0, None, None);
     for &step in steps {
         match step.0 {
             Query::Lanes { gates, .. } => of_gates = Some((gates.theta, &gates.y)),
             Query::Rounds { alpha, z: own, .. } if z.is_none() => {
+                let Some(helper) = helper else { return false };
                 (argument.alpha, z) = (*alpha, Some(own));
                 claims[2] =
                     argument.balance_weight() * argument.balance(helper.scalars(), Fr::from);
@@ -197,10 +224,12 @@ fn sum_check_holds(key: &CutKey, array: Array, chunk: u32, history: &Own) -> boo
         }
         let follows = |(grid, _): &(Grid, _)| agree(array, grid.sums(), claims);
         let Some((mut grid, end)) = grid(key, array, step).filter(follows) else { return false };
-        point[bound..end].iter().for_each(|&challenge| grid.bind(challenge));
+        let Some(challenges) = point.get(bound..end) else { return true };
+        challenges.iter().for_each(|&challenge| grid.bind(challenge));
         (claims, bound) = (grid.sums(), end);
     }
 
+    let (Some(helper), table @ (_, Answer::Table(rows))) = (helper, last) else { return false };
     let (place, mut found) = (array.place(chunk), [Fr::ZERO; 3]);
     if let Some((theta, y)) = of_gates {
         let (r, rows) = (&point[place.log_lanes().into()..], rows.chunks(layout.width()));

@@ -9,7 +9,8 @@ use bytes::Bytes;
 use rayon::prelude::*;
 use shardproof_circuit::Digest;
 use shardproof_prover::{
-    Answer, Combiner, Diagnosis, Footprint, InputKind, Progress, Refusal, Test, diagnose, sums_fit,
+    Answer, Combiner, Diagnosis, Footprint, History, InputKind, Progress, Refusal, Test, diagnose,
+    misfits, sums_fit,
 };
 use shardproof_verifier::{VerifiedProof, verify};
 
@@ -42,6 +43,10 @@ impl Passed {
     }
 }
 
+fn history(attempt: &[Passed]) -> History {
+    attempt.iter().map(|it| (it.combiner.query().clone(), it.answers())).collect()
+}
+
 /// Work that takes too long for the thread that drives the run.
 pub struct Computation {
     pub(crate) assignment: Arc<Assignment>,
@@ -56,6 +61,8 @@ pub(crate) enum Kind {
     Verify(Passed, Box<[Passed; 2]>),
     /// Check each chunk's answers against each other.
     Diagnose(Vec<Passed>),
+    /// The same as far as that goes before the last barrier.
+    Locate(Vec<Passed>),
     /// Compare one answer with the chunk's inputs.
     Test(u32, Box<Test>),
     /// Compute one answer, and judge any replies to its request.
@@ -79,10 +86,18 @@ pub(crate) struct Trial {
 pub(crate) enum Purpose {
     /// The run waits for it.
     Repair,
+    /// The same before the proof is whole. The run can go on without it.
+    Early,
     /// The run has gone on. Any convict among the signers explains the chunk.
     Evidence,
     /// A convict explains the chunk, but may hide another liar.
     SecondLook,
+}
+
+impl Purpose {
+    fn is_awaited(self) -> bool {
+        matches!(self, Self::Repair | Self::Early)
+    }
 }
 
 /// The inputs that a computation reads.
@@ -109,6 +124,7 @@ pub struct Computed(pub(crate) Learnt);
 pub(crate) enum Learnt {
     Combined(Passed, Vec<Pin>, Stand),
     Diagnosed(Diagnosis),
+    Located(Vec<u32>),
     Tested {
         chunk: u32,
         passes: bool,
@@ -139,6 +155,8 @@ pub(crate) enum Learnt {
 /// Where a run stands after a barrier.
 pub(crate) enum Stand {
     Asking(Arc<Combiner>),
+    /// The same, but with this barrier the proof has become sure to fail.
+    Doomed(Arc<Combiner>),
     /// The proof is whole, and does not verify, or a chunk's sums are false.
     Rejected,
     Proved(Box<VerifiedProof>),
@@ -154,7 +172,9 @@ impl Computation {
     pub fn reads(&self) -> Option<Reads> {
         let replay = self.assignment.plan.replay();
         let (chunk, kinds, footprint) = match &self.kind {
-            Kind::Combine(..) | Kind::Verify(..) | Kind::Diagnose(_) => return None,
+            Kind::Combine(..) | Kind::Verify(..) | Kind::Diagnose(_) | Kind::Locate(_) => {
+                return None;
+            }
             Kind::Test(chunk, test) => (*chunk, test.footprint().reads, test.footprint()),
             Kind::Settle(request, _) | Kind::Read(request) => {
                 (request.place.chunk, request.query.reads(), replay)
@@ -169,9 +189,11 @@ impl Computation {
         let barriers = self.assignment.plan.barriers();
         let rebuilding = barriers[0].cost / 4;
         match &self.kind {
-            Kind::Combine(..) | Kind::Verify(..) | Kind::Diagnose(_) | Kind::Read(_) => {
-                Duration::ZERO
-            }
+            Kind::Combine(..)
+            | Kind::Verify(..)
+            | Kind::Diagnose(_)
+            | Kind::Locate(_)
+            | Kind::Read(_) => Duration::ZERO,
             Kind::Test(..) => rebuilding,
             Kind::Settle(request, _) if request.query.has_msm() => rebuilding + barriers[0].cost,
             Kind::Settle(..) => 2 * rebuilding,
@@ -190,9 +212,16 @@ impl Computation {
     }
 
     /// The request and the replies that it judges, if a journal may lack those.
-    pub fn doubted(&self) -> Option<(&Request, &[Testimony])> {
-        let Kind::Settle(request, replies) = &self.kind else { return None };
-        (!replies.is_empty()).then_some((request, replies))
+    pub fn doubted(&self) -> Option<(&Request, Vec<Testimony>)> {
+        match &self.kind {
+            Kind::Settle(request, replies) if !replies.is_empty() => {
+                Some((request, replies.clone()))
+            }
+            Kind::Trial(Trial { purpose: Purpose::Early, replies, .. }) => {
+                replies.last().map(|(_, request, reply)| (request, vec![reply.into()]))
+            }
+            _ => None,
+        }
     }
 
     /// Whether it judges a reply, or is a step of blame.
@@ -200,13 +229,22 @@ impl Computation {
         match &self.kind {
             Kind::Combine(..) | Kind::Read(_) => false,
             Kind::Settle(_, replies) => !replies.is_empty(),
-            Kind::Verify(..) | Kind::Diagnose(_) | Kind::Test(..) | Kind::Trial(_) => true,
+            Kind::Verify(..)
+            | Kind::Diagnose(_)
+            | Kind::Locate(_)
+            | Kind::Test(..)
+            | Kind::Trial(_) => true,
         }
     }
 
     /// Whether the run can do without its result, if the inputs are lost.
     pub fn is_only_for_evidence(&self) -> bool {
-        matches!(&self.kind, Kind::Trial(trial) if trial.purpose != Purpose::Repair)
+        matches!(&self.kind, Kind::Trial(trial) if !trial.purpose.is_awaited())
+    }
+
+    /// Whether its run is to [adjourn](super::Run::adjourn) it, if the inputs are lost.
+    pub fn is_early(&self) -> bool {
+        matches!(&self.kind, Kind::Trial(trial) if trial.purpose == Purpose::Early)
     }
 
     /// Whether a run that does not wait for it loses nothing without it. A false reply that it
@@ -230,7 +268,11 @@ impl Computation {
                 Learnt::Tried { chunk, liars: Vec::new(), wrong: None }
             }
             Kind::Trial(_) | Kind::Read(_) => Learnt::Nothing,
-            Kind::Combine(..) | Kind::Verify(..) | Kind::Diagnose(_) | Kind::Settle(..) => {
+            Kind::Combine(..)
+            | Kind::Verify(..)
+            | Kind::Diagnose(_)
+            | Kind::Locate(_)
+            | Kind::Settle(..) => {
                 return None;
             }
         }))
@@ -250,8 +292,10 @@ impl Computation {
                 self.sums_fit(summed) && matches!(self.combine(last), Stand::Proved(_)),
             ),
             Kind::Diagnose(passed) => {
-                let history = passed.iter().map(|p| (p.combiner.query().clone(), p.answers()));
-                Learnt::Diagnosed(diagnose(key, passed[0].combiner.array(), history.collect()))
+                Learnt::Diagnosed(diagnose(key, passed[0].combiner.array(), history(passed)))
+            }
+            Kind::Locate(passed) => {
+                Learnt::Located(misfits(key, passed[0].combiner.array(), &history(passed)))
             }
             Kind::Test(chunk, test) => {
                 let inputs = self.named(inputs);
@@ -285,6 +329,9 @@ impl Computation {
     fn combine(&self, passed: &Passed) -> Stand {
         let Assignment { key, public, .. } = &*self.assignment;
         match passed.combiner.absorb(&passed.answers()) {
+            Progress::Next(next) if next.is_doomed() && !passed.combiner.is_doomed() => {
+                Stand::Doomed(Arc::new(next))
+            }
             Progress::Next(combiner) => Stand::Asking(Arc::new(combiner)),
             Progress::Done(proof) => match verify(&key.verifying, public, &proof) {
                 Ok(proof) => Stand::Proved(Box::new(proof)),
@@ -336,7 +383,7 @@ impl Computation {
             }
         }
         Ok(match truth {
-            _ if purpose != Purpose::Repair => Learnt::Nothing,
+            _ if !purpose.is_awaited() => Learnt::Nothing,
             Some((_, Answer::Refusal(refusal))) => Learnt::Refused(chunk, refusal),
             truth => Learnt::Tried {
                 chunk,

@@ -241,10 +241,15 @@ impl Journal {
         };
         let is_open = |&chunk: &u32| {
             let mut signers = entries.iter().flatten().filter_map(|it| it[chunk as usize].signer());
-            matches!(findings.chunks[chunk as usize], Finding::Suspect { .. })
+            matches!(findings.chunks[chunk as usize], Finding::Suspect { from } if from < entries.len())
                 && signers.any(|signer| !convicts.contains(&signer))
         };
         (0..findings.chunks.len() as u32).filter(is_open).collect()
+    }
+
+    /// Whether blame ended the first attempt before it had passed so many barriers.
+    pub(crate) fn began_with_early_blame(&self, barriers: usize) -> bool {
+        self.failed.first().is_some_and(|it| it.entries.len() < barriers && it.liars().count() > 0)
     }
 
     /// The lost replies to this request, the latest first.

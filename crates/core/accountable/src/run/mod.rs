@@ -10,6 +10,7 @@ mod blame;
 mod computation;
 mod disputes;
 mod durable;
+mod early;
 mod inquiries;
 mod journal;
 mod worklog;
@@ -39,6 +40,7 @@ use self::{
     barrier::Barrier,
     blame::{Attempt, Blame, Depth, Move},
     computation::{Kind, Learnt, Passed, Stand},
+    early::Early,
 };
 use crate::Address;
 
@@ -53,6 +55,9 @@ pub struct Run {
     passed: Vec<Passed>,
     barrier: Option<Barrier>,
     blame: Option<Blame>,
+    early: Option<Early>,
+    /// Whether that has ended the attempt, and the next has not begun.
+    is_cut_short: bool,
     /// Who last answered for each chunk.
     signers: Vec<Option<Address>>,
     set_aside: BTreeSet<Address>,
@@ -129,6 +134,8 @@ impl Run {
             passed: Vec::new(),
             barrier: None,
             blame: None,
+            early: None,
+            is_cut_short: false,
             set_aside: BTreeSet::new(),
             convicts: BTreeSet::new(),
             on_trial: BTreeSet::new(),
@@ -181,6 +188,10 @@ impl Run {
             (Learnt::Refused(chunk, refusal), _) => {
                 return self.fail(Failure::Refused(chunk, refusal));
             }
+            (Learnt::Located(misfits), _) => return self.located(misfits),
+            (Learnt::Tried { chunk, liars, wrong }, _) if self.early.is_some() => {
+                return self.tried_early(chunk, liars, wrong);
+            }
             (Learnt::Nothing, _) | (_, None) => return,
             (Learnt::Diagnosed(diagnosis), Some(blame)) => blame.diagnosed(diagnosis),
             (Learnt::Tested { chunk, passes }, Some(blame)) => blame.tested(chunk, passes),
@@ -214,7 +225,7 @@ impl Run {
 
     /// Whether a proof has failed, and the next attempt has not begun.
     pub fn is_blaming(&self) -> bool {
-        self.blame.is_some()
+        self.blame.is_some() || self.is_cut_short
     }
 
     /// The chunks that have failed a check, and whose replay blame has yet to begin.
@@ -233,7 +244,7 @@ impl Run {
     }
 
     fn ask(&mut self, combiner: Arc<Combiner>) {
-        self.blame = None;
+        (self.blame, self.is_cut_short) = (None, false);
         self.open(combiner, false);
     }
 
@@ -257,7 +268,10 @@ impl Run {
         let head = Head::Passed { barrier, answers };
         let record = Record { head, body: Some(Body::Replies(entry)) };
         let next = match stand {
-            Stand::Asking(combiner) => Next(Onward::Ask(combiner)),
+            Stand::Doomed(combiner) if records.is_empty() && self.may_blame_early() => {
+                return self.blame_early(record, combiner);
+            }
+            Stand::Asking(combiner) | Stand::Doomed(combiner) => Next(Onward::Ask(combiner)),
             Stand::Rejected => Next(Onward::Blame),
             Stand::Proved(proof) => {
                 self.journal.push(record.clone());
@@ -281,11 +295,12 @@ impl Run {
     }
 
     fn start_blame(&mut self) {
+        let first = 1 + u32::from(self.journal.began_with_early_blame(self.passed.len()));
         let depth = match self.journal.attempt() {
             attempt if attempt as usize > self.passed.len() => Depth::Last,
             attempt if attempt >= self.max_attempts => Depth::AtLimit,
-            1 => Depth::Frugal,
-            2 => Depth::FirstThorough,
+            attempt if attempt == first => Depth::Frugal,
+            attempt if attempt == first + 1 => Depth::FirstThorough,
             _ => Depth::Thorough,
         };
         self.blame = Some(Blame::new(depth, self.assignment.chunks()));
@@ -314,6 +329,10 @@ impl Run {
     }
 
     fn rewind(&mut self, chunks: Vec<Finding>) {
+        self.rewind_after(Vec::new(), chunks);
+    }
+
+    fn rewind_after(&mut self, mut records: Vec<Record>, chunks: Vec<Finding>) {
         let barrier = chunks.iter().filter_map(Finding::rewinds_to).min().expect("somebody lied");
         let attempt = self.journal.attempt();
         // At the limit blame is thorough, so a repair of the last barrier ends the proof.
@@ -326,7 +345,8 @@ impl Run {
         let next = Next(Onward::AskAgain(self.passed[barrier].combiner.clone()));
         self.passed.truncate(barrier);
         let head = Head::Rewound { barrier };
-        self.save(vec![Record { head, body: Some(Body::Findings(findings)) }], next);
+        records.push(Record { head, body: Some(Body::Findings(findings)) });
+        self.save(records, next);
     }
 
     fn save(&mut self, records: Vec<Record>, next: Next) {

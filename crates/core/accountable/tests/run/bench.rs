@@ -85,6 +85,11 @@ impl Bench {
         Self::of(cut, plan)
     }
 
+    /// With no attempt to spare, the first is not cut short, so all its liars get their turn.
+    pub fn with_two_attempts() -> Self {
+        Self { max_attempts: 2, ..Self::new() }
+    }
+
     pub fn of(cut: Fixture, plan: Plan) -> Self {
         let assignment = Assignment {
             job: JobName { tenant: "north".into(), batch: 0, run: Id::default() },

@@ -163,7 +163,7 @@ fn a_liar_that_hides_behind_another_is_found_all_the_same() {
 
 #[test]
 fn so_is_one_that_took_over_a_chunk_from_a_liar_at_the_opening() {
-    let mut bench = Bench::new();
+    let mut bench = Bench::with_two_attempts();
     let last = bench.barriers() - 1;
     let script = |turn: &Turn| match (turn.attempt, turn.chunk, last - turn.barrier) {
         (1, 0, 0) => turn.by(LIAR, Says::Garbage),

@@ -40,7 +40,7 @@ fn a_false_opening_beside_a_flawless_run_on_another_witness_spoils_one_attempt()
 fn a_false_opening_hides_no_other_liar_in_its_chunk() {
     let last = Bench::new().barriers() - 1;
     for wrong in 0..=last {
-        let mut bench = Bench::new();
+        let mut bench = Bench::with_two_attempts();
         let script = |turn: &Turn| match turn.chunk {
             1 if turn.barrier == wrong => turn.by(3, Says::Garbage),
             0..3 if turn.barrier == last => turn.by(LIAR, Says::Garbage),
@@ -49,5 +49,11 @@ fn a_false_opening_hides_no_other_liar_in_its_chunk() {
         };
         bench.run(script).unwrap();
         assert_eq!((bench.rewinds().len(), bench.convicts), (1, [LIAR, 3].map(address).into()));
+
+        // An attempt that is cut short before the false opening is a second, and no whole one.
+        let mut bench = Bench::new();
+        bench.run(script).unwrap();
+        assert!(bench.rewinds().len() <= 2 && bench.shown[&last].len() <= 2);
+        assert_eq!(bench.convicts, [LIAR, 3].map(address).into());
     }
 }

@@ -6,6 +6,7 @@ mod coherent_lies;
 mod crashes;
 mod doubts;
 mod drawn_lies;
+mod early;
 mod false_helper;
 mod false_lots;
 mod false_openings;

@@ -47,7 +47,7 @@ pub struct KeyWait {
 fn doubted(work: &Work) -> Vec<Address> {
     let replies = match work {
         Work::Compute(it) => it.computation.doubted().map(|(_, replies)| replies),
-        Work::Judge(doubt) => Some(&doubt.replies[..]),
+        Work::Judge(doubt) => Some(doubt.replies.clone()),
         _ => None,
     };
     replies.into_iter().flatten().map(|reply| reply.worker).collect()

@@ -282,6 +282,11 @@ impl Proving {
                 tracing::error!(run = %id, "a chunk in doubt gets no spare copy of its slices: {error}");
                 self.spares_made(id, Vec::new());
             }
+            // The proof will fail with all its answers on record, and blame then lacks the same.
+            (Err(error), Work::Compute(it)) if it.computation.is_early() => {
+                tracing::warn!(run = %id, "a chunk cannot be replayed early: {error}");
+                self.with_run(id, accountable::Run::adjourn);
+            }
             (Err(error @ Setback::LostKey(key, _)), _) => return self.lacks_key(task, key, error),
             // Without its audit the receipt would pay a liar, or leave honest workers unpaid.
             (Err(error), Work::Audit(audit)) => {

@@ -1,6 +1,10 @@
 //! Each [`Run`] from its start to its end: what it is given, and what is done with its outputs.
 
-use std::{collections::BTreeSet, mem::take, sync::Arc};
+use std::{
+    collections::BTreeSet,
+    mem::{replace, take},
+    sync::Arc,
+};
 
 use shardproof_accountable::{Computation, Durable, Failure, Head, Next, Output, Record, Run};
 use shardproof_protocol::{Id, Reply, Request};
@@ -61,6 +65,8 @@ pub struct Live {
     pub proved: Option<Proved>,
     /// Whether its job has moved on, and only blame is left.
     pub is_over: bool,
+    /// Whether the failure of its latest attempt has been counted.
+    has_failed: bool,
     blaming_since: Option<Time>,
     longest_blame: Time,
 }
@@ -283,6 +289,7 @@ impl Proving {
             last: None,
             proved: None,
             is_over: false,
+            has_failed: false,
             blaming_since: None,
             longest_blame: 0,
         };
@@ -295,13 +302,14 @@ impl Proving {
         let repeat = live.is_over.then(|| live.run.question()).flatten().filter(|it| it.is_repeat);
         repeat.into_iter().flat_map(|it| it.wanted).for_each(|want| live.run.give_up(want.chunk));
         self.news.extend(live.run.take_news().then_some(id));
-        match (live.run.is_blaming(), live.blaming_since) {
-            (true, None) => {
-                let job = &live.workload.job;
-                tracing::warn!(tenant = job.tenant, batch = job.batch, run = %id, "the proof failed; looking for the cause");
-                (live.blaming_since, self.failed_attempts) =
-                    (Some(self.now), self.failed_attempts + 1);
-            }
+        let has_failed = live.run.is_blaming();
+        if !replace(&mut live.has_failed, has_failed) && has_failed {
+            let job = &live.workload.job;
+            tracing::warn!(tenant = job.tenant, batch = job.batch, run = %id, "the proof failed; looking for the cause");
+            self.failed_attempts += 1;
+        }
+        match (has_failed || live.run.is_blaming_early(), live.blaming_since) {
+            (true, None) => live.blaming_since = Some(self.now),
             (false, Some(since)) => {
                 (live.blaming_since, live.longest_blame) =
                     (None, live.longest_blame.max(self.now - since));

@@ -114,8 +114,9 @@ impl Compute {
     /// What another leader would need to do it, if it judges doubted replies.
     pub fn doubt(&self, places: &Places) -> Option<DoubtRecord> {
         let RunSpec { cut, upload, .. } = places.spec;
-        let keys = self.sources.iter().filter(|(kind, _)| kind.is_key());
         let (request, replies) = self.computation.doubted()?;
+        let reads = request.query.reads();
+        let keys = self.sources.iter().filter(|(kind, _)| kind.is_key() && reads.contains(kind));
         Some(DoubtRecord {
             job: request.job.clone(),
             cut,

@@ -342,6 +342,8 @@ async fn a_table_that_cannot_be_replayed_clears_no_colluder() {
     let array = cut.array();
     assert_eq!(array.stacking().groups(), 3);
     let mut trial = Trial::of([cut.clone(), cut], |chunk| chunk != array.ranges()).await;
+    // So the first attempt is not cut short, and its tables are left to the audit.
+    trial.rules.max_attempts = 2;
     let script =
         |turn: Turn| match (turn.attempt, turn.chunk / array.ranges(), turn.chunk % array.ranges())
         {

@@ -169,6 +169,19 @@ async fn junk_convicts_though_the_leader_changes_before_its_replay() {
 }
 
 #[tokio::test]
+async fn so_does_a_lie_in_a_barrier_that_is_held_back_for_early_blame() {
+    let mut service = Service::start(4).await;
+    service.holds = |task| matches!(&task.work, Work::Compute(it) if it.computation.is_early());
+    service.run(SECOND, lies_in_the_table).await;
+    assert!(!service.tasks.is_empty());
+    service.change_leader();
+    service.join(9);
+    service.run(15 * SECOND, truth).await;
+    assert!(service.faulty() == 1 && service.is_proved() && service.keeps_nothing());
+    assert_eq!(service.kinds_of_credit(0, 0).await, [Credit::Forfeited]);
+}
+
+#[tokio::test]
 async fn a_liar_is_convicted_however_late_its_key_is_mended() {
     for (is_junk, has_new_leader) in [(false, false), (false, true), (true, false), (true, true)] {
         let mut service = Service::start(if is_junk { 0 } else { 4 }).await;
@@ -192,6 +205,21 @@ async fn a_liar_is_convicted_however_late_its_key_is_mended() {
         assert_eq!((service.faulty(), service.receipts()), (1, 1), "{is_junk} {has_new_leader}");
         assert!(service.keeps_nothing() && service.core.keep().uploads.is_empty());
     }
+}
+
+/// The false tables show at once, when their barrier is not on record yet.
+#[tokio::test]
+async fn so_is_one_whose_lie_would_have_cut_the_attempt_short() {
+    let mut service = Service::start(4).await;
+    service.damage_shards().await;
+    let script: Script = |worker, it| first_lies(worker + u8::from(it.query.name() != "table"), it);
+    service.run(2 * SECOND, script).await;
+    service.core.ledger(|l| l.skip("tenant", 0)).unwrap();
+    service.run(SECOND, truth).await;
+    service.change_leader();
+    service.mend_shards().await;
+    assert_eq!(service.kinds_of_credit(0, 0).await, [Credit::Forfeited]);
+    assert_eq!(service.faulty(), 1);
 }
 
 /// A chunk of another witness passes every check. Only one of the chunks can be the one sampled.

@@ -73,6 +73,7 @@ pub struct Trial {
     /// Whether the tenant skips the batch, once nothing else is left to happen.
     pub is_skipped: bool,
     pub seed: [u8; 32],
+    pub rules: Rules,
     /// Whether each verdict's record is destroyed when its leader dies.
     pub loses_verdicts: bool,
     pub convicts: BTreeSet<Address>,
@@ -132,6 +133,7 @@ impl Trial {
             is_cancelled_in_blame: false,
             is_skipped: false,
             seed: [0; 32],
+            rules: Rules::default(),
             loses_verdicts: false,
             convicts: BTreeSet::new(),
             asked: BTreeSet::new(),
@@ -148,7 +150,7 @@ impl Trial {
             let records = self.store.records().unwrap();
             self.convicts = records.proving.verdicts.convicts.iter().map(|v| v.worker()).collect();
             let is_live = records.proving.journals.values().any(|j| j.record.proved.is_none());
-            let mut proving = Proving::recover(0, Rules::default(), self.seed, records.proving);
+            let mut proving = Proving::recover(0, self.rules.clone(), self.seed, records.proving);
             if let Some((_, Lookup::Here(receipt))) = proving.receipts(0, 1).pop() {
                 let record: ReceiptRecord = receipt.load(&self.shop.blobs).await.unwrap();
                 return SignedReceipt::from(record).receipt;

@@ -49,6 +49,11 @@ impl Opener {
         }
     }
 
+    /// The column's value at the point, if the shares so far give that.
+    pub fn value(&self) -> Option<Fr> {
+        if let State::Dividing(dividing) = &self.0 { Some(dividing.value()) } else { None }
+    }
+
     /// Takes each chunk's share, in order, and in the shape that the stage asks for.
     pub fn absorb(&self, shares: &[&Share]) -> Opened {
         match &self.0 {

@@ -9,7 +9,7 @@ use shardproof_verifier::{Fr, G1Affine, Transcript};
 use super::polynomial::add_multiple;
 use super::{Layout, finish::finish, stride};
 use crate::commitment::{CombiningKey, Share};
-use crate::multilinear::eq_at;
+use crate::multilinear::{bind, eq_at};
 
 /// Waiting for the chunks' folds.
 #[derive(Clone)]
@@ -55,6 +55,10 @@ impl Folding {
 }
 
 impl Dividing {
+    pub fn value(&self) -> Fr {
+        bind(self.fold.clone(), self.start.halves().0)[0]
+    }
+
     pub fn absorb(&self, shares: &[&Share]) -> Opening {
         let mut remainder = vec![Fr::ZERO; 1 << self.start.halves().1.len()];
         for (chunk, share) in (0..).zip(shares) {

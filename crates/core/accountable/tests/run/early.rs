@@ -1,0 +1,121 @@
+//! Lies that show before the proof is whole.
+
+use shardproof_accountable::{Output, Part};
+use shardproof_circuit::generate::Kind;
+use shardproof_prover::{Answer, Schedule, fixture::Fixture};
+use shardproof_verifier::Fr;
+
+use crate::bench::{Bench, CHUNKS, HONEST, Says, address, answer, sign};
+use crate::drawn_lies::truth;
+
+/// Two groups of two lanes in three ranges, with these barriers.
+const STEPS: [&str; 8] = ["wires", "lanes", "helper", "rounds", "rounds", "table", "fold", "open"];
+/// A grid's value that its own round adds up, and one that only the next depends on.
+const ON_THE_CUBE: usize = 0;
+const OFF_THE_CUBE: usize = 2;
+
+/// In the first attempt, a worker holds a chunk, and changes one value at one barrier.
+type Lie = (u8, u32, usize, usize);
+
+fn spoil(lies: &[Lie], lifetime: usize) -> Bench {
+    let cut = Fixture::generated_stack(Kind::Random, 22, 4, 2, 3).with_lanes(1, 1);
+    let mut bench = Bench { lifetime, ..Bench::of(cut.clone(), cut.plan(Schedule(vec![1, 1]))) };
+    assert!(bench.assignment.plan.barriers().iter().map(|it| it.name).eq(STEPS));
+    let end = bench.drive(|turn, request| {
+        let mut answer = truth(&cut, turn.chunk, &request.query);
+        let lie = lies.iter().find(|it| it.1 == turn.chunk && turn.attempt == 1);
+        let worker = lie.map_or(HONEST, |it| turn.by(it.0, Says::Truth).0);
+        if let Some(&(.., at)) = lie.filter(|it| it.0 == worker && it.2 == turn.barrier) {
+            match &mut answer {
+                Answer::Grid(values) | Answer::Table(values) => values[at] += Fr::from(1),
+                Answer::Opening(share) => share.scalars[at] += Fr::from(1),
+                Answer::Wires(points) | Answer::Helper { commitments: points, .. } => {
+                    points[at] = -points[at]
+                }
+                Answer::Refusal(_) => unreachable!(),
+            }
+        }
+        Some((worker, answer.to_bytes().into()))
+    });
+    bench.audit(true);
+    assert_eq!((end, &bench.convicts), (Ok(()), &lies.iter().map(|it| address(it.0)).collect()));
+    bench
+}
+
+/// The barriers that chunk 0 was asked again.
+fn repeated(bench: &Bench) -> Vec<usize> {
+    let times = |at| bench.asked.iter().filter(|it| (it.1, it.2) == (at, 0)).count();
+    (0..STEPS.len()).filter(|&at| times(at) > 1).collect()
+}
+
+fn all_honest_work_is_used(bench: &Bench) -> bool {
+    let journal = bench.journal();
+    let mut honest = journal.lines(true).into_iter().filter(|it| it.worker == address(HONEST));
+    honest.all(|it| it.part == Part::Used) && journal.left_in_doubt(&bench.convicts).is_empty()
+}
+
+#[test]
+fn a_lie_that_fails_its_own_barrier_reaches_no_challenge_and_costs_the_fleet_nothing() {
+    for barrier in [1, 3, 4, 5, 6] {
+        let bench = spoil(&[(1, 4, barrier, ON_THE_CUBE)], usize::MAX);
+        assert_eq!((bench.rewinds(), &bench.read), (vec![barrier], &vec![4]));
+        assert_eq!(bench.asked.len(), 6 * STEPS.len());
+        assert!(bench.shown.values().all(|it| it.len() == 1) && all_honest_work_is_used(&bench));
+    }
+}
+
+#[test]
+fn one_that_fails_the_next_costs_it_that_barrier() {
+    for barrier in [3, 4] {
+        let bench = spoil(&[(1, 4, barrier, OFF_THE_CUBE)], usize::MAX);
+        assert_eq!((bench.rewinds(), repeated(&bench)), (vec![barrier], vec![barrier + 1]));
+        assert!(bench.read == [4] && all_honest_work_is_used(&bench));
+    }
+}
+
+/// Worker 2's false helper follows the false wires, so only its opening in that attempt can show it.
+#[test]
+fn an_older_lie_in_another_chunk_of_the_liar_lets_the_attempt_end_and_spoils_no_second() {
+    let bench = spoil(&[(1, 4, 4, ON_THE_CUBE), (1, 2, 0, 0), (2, 1, 2, 0)], usize::MAX);
+    assert_eq!((bench.rewinds(), repeated(&bench)), (vec![0], Vec::from_iter(1..8)));
+}
+
+#[test]
+fn a_false_commitment_in_an_attempt_that_is_cut_short_is_found_in_the_next_as_cheaply() {
+    let bench = spoil(&[(1, 4, 4, OFF_THE_CUBE), (2, 1, 2, 0)], usize::MAX);
+    assert_eq!((bench.rewinds(), bench.read), (vec![4, 2], vec![4, 1]));
+}
+
+#[test]
+fn crashes_free_none_of_these_liars_and_show_no_further_challenge() {
+    for (lifetime, at) in [(1, ON_THE_CUBE), (2, ON_THE_CUBE), (1, OFF_THE_CUBE), (3, OFF_THE_CUBE)]
+    {
+        let bench = spoil(&[(1, 4, 3, at), (2, 1, 4, ON_THE_CUBE)][..1 + at / 2], lifetime);
+        let shown: usize = bench.shown.values().map(|it| it.len()).sum();
+        assert_eq!((bench.rewinds(), shown), (vec![3], STEPS.len() + at / 2));
+    }
+}
+
+#[test]
+fn a_replay_that_lacks_its_inputs_puts_the_lie_on_record_and_lets_the_attempt_go_on() {
+    let mut bench = Bench::new();
+    let mut run = bench.start();
+    for (barrier, chunk) in (0..4).flat_map(|at| (0..CHUNKS).map(move |chunk| (at, chunk))) {
+        bench.settle(&mut run);
+        let request = run.request(chunk).unwrap().1.clone();
+        let says = if (barrier, chunk) == (3, 1) { Says::Garbage } else { Says::Truth };
+        let reply = sign(chunk as u8, &request, answer(&request, says));
+        run.replied(barrier, chunk, reply, Default::default());
+    }
+    while let Some(Output::Compute(it)) = run.next_output()
+        && !it.is_early()
+    {
+        bench.compute(&mut run, &it);
+    }
+    assert!(run.is_blaming_early() && run.question().is_none());
+    run.adjourn();
+    bench.settle(&mut run);
+    assert_eq!((bench.records.len(), run.question().unwrap().barrier), (4, 4));
+    bench.run(|_| (HONEST, Says::Truth)).unwrap();
+    assert_eq!((bench.rewinds(), bench.convicts), (vec![3], [address(1)].into()));
+}
