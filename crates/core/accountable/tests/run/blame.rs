@@ -173,6 +173,15 @@ fn so_is_one_that_took_over_a_chunk_from_a_liar_at_the_opening() {
     };
     bench.run(script).unwrap();
     assert_eq!(bench.convicts, convicts([LIAR, 3]));
+
+    // Otherwise the false table cuts the attempt short, so the false opening comes in the next.
+    let mut bench = Bench::new();
+    let later = |turn: &Turn| match (turn.attempt, turn.chunk, last - turn.barrier) {
+        (2, 0, 0) => turn.by(LIAR, Says::Garbage),
+        _ => script(turn),
+    };
+    bench.run(later).unwrap();
+    assert_eq!(bench.convicts, convicts([LIAR, 3]));
 }
 
 /// In each attempt a new identity lies once, at the first barrier that it is asked.

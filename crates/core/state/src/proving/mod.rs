@@ -222,7 +222,8 @@ impl Proving {
         proving
     }
 
-    pub(crate) fn at(&mut self, now: Time) {
+    /// Sets the time of the calls that follow.
+    pub fn at(&mut self, now: Time) {
         self.now = now;
     }
 
@@ -341,7 +342,7 @@ impl Proving {
     }
 
     /// To be called several times a second.
-    pub(crate) fn tick(&mut self) {
+    pub fn tick(&mut self) {
         self.start_audit();
         self.release_suspects();
         self.review_spares();

@@ -6,7 +6,7 @@ use shardproof_accountable::{Commits, Head};
 use shardproof_circuit::generate::Kind;
 use shardproof_coordinator::{
     Workshop,
-    proving::{Done, Event, Proving, Task, Work},
+    proving::{Done, Event, Proving, Rules, Task, Work},
     records::{EntryRecord, Journal, Lookup, ProvingRecords, ReceiptRecord, Stored},
     setback::Setback,
     storing::StoredValue,
@@ -341,9 +341,6 @@ async fn a_table_that_cannot_be_replayed_clears_no_colluder() {
     let cut = Fixture::generated_stack(Kind::Random, 50, 48, 6, 5);
     let array = cut.array();
     assert_eq!(array.stacking().groups(), 3);
-    let mut trial = Trial::of([cut.clone(), cut], |chunk| chunk != array.ranges()).await;
-    // So the first attempt is not cut short, and its tables are left to the audit.
-    trial.rules.max_attempts = 2;
     let script =
         |turn: Turn| match (turn.attempt, turn.chunk / array.ranges(), turn.chunk % array.ranges())
         {
@@ -351,6 +348,12 @@ async fn a_table_that_cannot_be_replayed_clears_no_colluder() {
             (1, group, 0) => (group as u8, Says::FalseSelectors),
             _ => (11, Says::Truth),
         };
-    assert!(trial.run(script).await.proved);
-    assert_eq!(trial.convicts, [0, 2, 10].map(address).into());
+    // With two attempts the first is not cut short, so its tables are left to the audit.
+    for max_attempts in [2, Rules::default().max_attempts] {
+        let mut trial = Trial::of([cut.clone(), cut.clone()], |it| it != array.ranges()).await;
+        trial.rules.max_attempts = max_attempts;
+        let receipt = trial.run(script).await;
+        assert!(receipt.proved);
+        assert_eq!(trial.convicts, [0, 2, 10].map(address).into());
+    }
 }

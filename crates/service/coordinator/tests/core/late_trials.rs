@@ -6,7 +6,7 @@ use shardproof_circuit::{Digest, generate::Kind};
 use shardproof_coordinator::{
     Workshop, keys,
     ledger::Prior,
-    proving::{Done, Work},
+    proving::{Done, Task, Work},
     records::{
         EntryRecord, Lookup, ReceiptRecord, Statement, VERDICTS_A_PAGE, decode, encode, key,
     },
@@ -168,12 +168,20 @@ async fn junk_convicts_though_the_leader_changes_before_its_replay() {
     }
 }
 
+fn is_early(task: &Task) -> bool {
+    matches!(&task.work, Work::Compute(it) if it.computation.is_early())
+}
+
+async fn with_rounds_before_the_table() -> Service {
+    Service::with_cut(4, Fixture::generated(Kind::Random, 1024, 0, 7)).await
+}
+
 #[tokio::test]
 async fn so_does_a_lie_in_a_barrier_that_is_held_back_for_early_blame() {
-    let mut service = Service::start(4).await;
-    service.holds = |task| matches!(&task.work, Work::Compute(it) if it.computation.is_early());
+    let mut service = with_rounds_before_the_table().await;
+    service.holds = is_early;
     service.run(SECOND, lies_in_the_table).await;
-    assert!(!service.tasks.is_empty());
+    assert!(service.tasks.iter().any(is_early));
     service.change_leader();
     service.join(9);
     service.run(15 * SECOND, truth).await;
@@ -210,9 +218,13 @@ async fn a_liar_is_convicted_however_late_its_key_is_mended() {
 /// The false tables show at once, when their barrier is not on record yet.
 #[tokio::test]
 async fn so_is_one_whose_lie_would_have_cut_the_attempt_short() {
-    let mut service = Service::start(4).await;
+    let mut service = with_rounds_before_the_table().await;
     service.damage_shards().await;
     let script: Script = |worker, it| first_lies(worker + u8::from(it.query.name() != "table"), it);
+    service.holds = is_early;
+    service.run(SECOND, script).await;
+    assert!(service.tasks.iter().any(is_early));
+    service.holds = |_| false;
     service.run(2 * SECOND, script).await;
     service.core.ledger(|l| l.skip("tenant", 0)).unwrap();
     service.run(SECOND, truth).await;

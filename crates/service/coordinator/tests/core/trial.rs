@@ -11,6 +11,7 @@ use shardproof_coordinator::{
     records::{Lookup, Manifest, ReceiptRecord, Stored},
     spec::RunSpec,
     storing::StoredValue,
+    time::SECOND,
 };
 use shardproof_protocol::{
     Address, Identity, Note, Reply, Request, SignedReceipt, Workbench,
@@ -164,7 +165,7 @@ impl Trial {
 
     /// Workers answer at once, and tasks end only when nothing else is left to happen.
     async fn term(&mut self, mut proving: Proving, script: impl Fn(Turn) -> (u8, Says)) {
-        let (run, mut commits) = (job().run, 0);
+        let (run, mut commits, mut seconds) = (job().run, 0, 1..4);
         let (mut moves, mut tasks) = (Commits::<Next>::default(), VecDeque::<Task>::new());
         while commits < self.lifetime {
             let mut commit = |writes: Vec<Write>| {
@@ -214,6 +215,9 @@ impl Trial {
                 proving.finished(task, outcome);
             } else if std::mem::take(&mut self.is_skipped) {
                 proving.review_lost_slices(|_, _| true);
+            } else if let Some(second) = seconds.next().filter(|_| proving.feed_head().count == 0) {
+                proving.at(second * SECOND);
+                proving.tick();
             } else {
                 assert_eq!(proving.feed_head().count, 1, "the run is stuck");
                 break;
