@@ -157,7 +157,7 @@ class Scenes:
             if kind == "copies":
                 return self.damage_first_copies()
             if kind == "slice_of_a_lie":
-                return self.lie_about_a_lost_slice()
+                return self.convict_for_a_lost_slice()
             if not (fresh := self.circuit("random", 12, 5 if kind == "cut_key" else 10, "powers")):
                 return
             batch = fresh()
@@ -185,11 +185,21 @@ class Scenes:
                     self.expect("P76", "a circuit whose shard gives errors is registered again", mend)
             self.expect("P76", f"a batch is proved after its {kind} gave errors", self.proves(batch))
 
-    def lie_about_a_lost_slice(self) -> None:
-        """Only the workers still have the witness when one of them gives a false opening. It is never sent again."""
-        c, liar = self.cluster, self.cluster.extras["liar"][0]
+    def convict_for_a_lost_slice(self) -> None:
+        """The witness is never sent again. The liar stays, since it may have the only copy, and hands that back."""
+        [liar] = self.cluster.extras["liar"]
+        try:
+            if self.lie_about_a_lost_slice(liar):
+                is_convict = lambda: self.listed(liar).get("state") == "faulty"
+                self.expect("P117", "a liar is convicted though its slice was lost", is_convict)
+        finally:
+            liar.holds or liar.hold()
+
+    def lie_about_a_lost_slice(self, liar: Node) -> bool:
+        """Whether it has given a false opening, at a time when only the workers still had the witness."""
+        c = self.cluster
         if not (fresh := self.circuit("random", 14, 10, "powers")) or not self.world.slicer.slice(batch := fresh()):
-            return
+            return False
         with self.paused(c.workers[2:], "hold", "release"):
             self.world.writing.clear()  # Or it would be convicted for another job.
             try:
@@ -202,7 +212,7 @@ class Scenes:
                 job, before = {"tenant": self.tenant.name, "batch": self.tenant.top}, set(self.stored("_uploads/"))
                 has_slice, has_lied = self.logged(liar, **job, step="rounds"), self.logged(liar, **job, event="lie")
                 if self.send(batch, "slices") is None or not self.until(has_slice, 6, 0.002):
-                    return
+                    return False
                 with self.paused(c.workers + c.rented + [liar]):
                     self.direct(liar, "lie:open")
                     for key in set(self.stored("_uploads/")) - before:
@@ -210,16 +220,10 @@ class Scenes:
                         if any(data in pack for _, data in batch.sliced["slices"].values()):
                             self.damage(key, loses=batch.id)
                     self.forget_caches()
-                if not self.until(has_lied, 20, 0.02):
-                    return
-                time.sleep(0.2)
-                self.direct(liar, "honest")
-                is_convict = lambda: self.listed(liar).get("state") == "faulty"
-                self.until(is_convict, 20)  # It may have the only copy.
+                return bool(self.until(has_lied, 20, 0.02))
             finally:
-                liar.hold()
+                self.direct(liar, "honest")
                 self.world.writing.set()
-        self.expect("P117", "a liar is convicted though its slice was lost", is_convict)
 
     def damage_first_copies(self):
         """Of what cannot be made again. The readers and the last sweep must find all of it."""
