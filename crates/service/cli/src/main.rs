@@ -3,10 +3,6 @@
 use std::process::ExitCode;
 
 use shardproof::commands::Command;
-use shardproof_heaps::TwoHeaps;
-
-#[global_allocator]
-static HEAPS: TwoHeaps = TwoHeaps;
 
 fn main() -> ExitCode {
     let about =
