@@ -15,6 +15,7 @@ One binary is every role, so mimalloc would serve workers as well. One run each,
 | `cpu-random`: the same three | 124; 701; 7.8 | 131; 879; 8.1 |
 
 It raised every peak and saved no time, so it was dropped. It was one dependency and a `#[global_allocator]` line, and was not committed.
+Giving it [only a coordinator's small blocks](bare-sources.md#mimalloc-for-small-blocks-lost) raised the peak too.
 
 ## Trimming
 

@@ -18,6 +18,8 @@ Judges repeat their votes while an objection stands, so the market knows who hol
 Each plea signs a fresh key, and the holder seals one piece to it, if a judge of its own panel signed. The market keeps one piece for each judge, so at most 8 MB. Its routes take a judge's signed pass, so a liar cannot displace a plea or a piece.
 The copy is replayed like one from the service. So the market can only withhold, which it could before by not accusing.
 
+An independent review noted that a hostile judge can hold up another's asking for days, by sending junk slowly. That judge could shield the liar with one objection anyway, so we added no limit.
+
 Both sides poll every 100 ms while pieces flow, which allows about 5 MB/s. That is ample for a window of days, so nothing streams.
 
 If no judge saw the verdict before it was lost, the evidence is gone, as is everything else that `--accept-loss` gives up.
