@@ -23,7 +23,8 @@ We did not time the three apart.
 **Packs.** They went further apart only while uploads overlapped, which short ones seldom do. An upload now counts for two seconds. In virtual time, uploads of 0.4 s that follow each other write at most five packs each. A lone upload is as before.
 
 **Replies.** In a stacked batch of `payments`, a reply has 440 to 1,270 bytes at every barrier but `table` and `fold`. Such replies now ride in their record up to 64 KiB in all, where the limit for 39 chunks was 19 KiB.
-By arithmetic that saves about eight PUTs a job with 39 chunks, five with 78, and none with 156. With 39 it adds 0.4 MB of marks, and 0.2 MB of records in etcd.
+Those sizes are of chunks of 256 rows, and from them we expected to save eight PUTs. With `scripts/barrier-waits` on small stacked jobs of about 31 chunks, one run each, the replies took 4.4 PUTs where they took 7.9. Marks grew from 0.14 to 0.36 MB a job.
+With 156 chunks it can save next to nothing. We counted no full-size job.
 
 ## Not done
 

@@ -38,6 +38,20 @@ A batch waits before it is opened, and before its body is read. It then holds al
 | Limits on runs, uploads and keys, with no window for packs | 45 |
 | Those, and a window that narrows under strain | 111 |
 
+On real processes, 9e9e329c and this change ran side by side, once, at a load of 150 to 240 on 32 cores. The later build also has [fewer PUTs](fewer-puts.md). We have no run on a quiet machine.
+
+| proofs a second | offered | before | after |
+|---|---:|---:|---:|
+| slices, `--capacity 3.5` | 3.5 | 2.7 | 2.7 |
+| | 7 | 1.8 | **3.4** |
+| | 14 | 2.0 | **3.5** |
+| keys, `--capacity 2.7` | 2.7 | 1.9 | 1.4 |
+| | 5.4 | 2.8 | 2.8 |
+| | 10.8 | 1.7 | 2.1 |
+
+An earlier run of the later build gave 2.5 for slices with 9.6 offered, and 2.4 for keys with 10.8.
+**The case of keys is not mended, and the script fails on it.** A tenth to a third fewer were fetched, but they still filled the link. All 64 workers had about one core between them.
+
 We did not measure the other three limits apart. At first the budget for keys returned in 6 s, and one run then had ten seconds with no proof. It now takes 30 s.
 
 | not built | why |
@@ -46,4 +60,4 @@ We did not measure the other three limits apart. At first the budget for keys re
 | Garage paces workers' downloads by its round trip to its peers | Workers would then ask the leader, and fill its link instead. |
 | A shorter fixed limit for a pack's write | A distant bucket would get only two writes at a time. |
 
-**What is left.** After eight allowances the backstop copies a request whatever the budget, since its bound needs that. Workers that are starved of CPU can therefore still fill a narrow link with keys.
+**What is left.** After eight allowances the backstop copies a request whatever the budget, since its bound needs that. We think that this is how starved workers still fill a narrow link with keys.
