@@ -162,3 +162,9 @@ One cell with the busiest cell's load can answer, under a profiler: 3.9 batches 
 
 The two differ in [lending](lending.md#chance-is-not-a-change) too, which the lone cell lacks. Our guess that the leader's code had to change was wrong for such hosts. But nobody chooses a rented host, so the leader needs headroom.
 It used 3.2 cores, or 0.8 core-seconds a job. A fifth of that was switching and waking threads, and a seventh was the allocator. The run took 29 core-hours.
+
+## The seventh question
+
+The leader, the store, slicing, blame and placement have all changed since, each measured on one machine or in a model.
+
+**What do they gain on that same cell, and does it now carry the default cut?** The answer decides the default, before the whole target is run again.
