@@ -15,6 +15,11 @@ impl Ledger {
         self.cell = cell;
     }
 
+    /// Whether the service has other cells.
+    pub fn is_one_of_several(&self) -> bool {
+        self.cell > 0 || self.directory.count() > 1
+    }
+
     /// Cell 0 has all of it, and any other cell its own tenants.
     pub fn directory(&self) -> &Directory {
         &self.directory
