@@ -48,7 +48,17 @@ So it was removed. That commit has a limit of 1 KB, which we did not measure. Tr
 Little, since the machine's load was over 130. In one pair of runs of 20 jobs of 42 stacked chunks, without hedging, the leader's CPU went from 0.42 to 0.33 s a job, and the core's wall time from 0.32 to 0.20 ms a request. The second run had mimalloc, and lacked 3fc6d5c0.
 With hedging, half of the starved workers' requests were hedges to cold workers. A request then took the leader 1.21 ms before, and 0.94 after.
 
-**So the aims are not shown:** 0.06 ms a request, and no step over 50 ms. `shardproof_core_part_seconds_total` and `shardproof_core_long_steps_total` now give both. This command has the shape, on a quiet machine:
+The profile's cell then ran b4f68905, with other changes, on more crowded hosts:
+
+| chunks | cores stolen from the leader | requests a second | core, ms a request | planning; calls; tasks | steps over 50 ms, in 10 s |
+|---:|---:|---:|---:|---|---:|
+| 39 | 0.2 to 0.5 | 2,000 | 0.15 to 0.21 | 48%; 28%; 20% | 0 or 1 |
+| 153 | 0.1 | 6,300 | 0.14 | 33%; 37%; 28% | 13 to 25 |
+| 153 | 2.8 | 3,500 | 0.26 | 31%; 39%; 28% | about 80 |
+
+With 39 chunks 9e9e329c had taken 0.14 to 0.2 ms on quiet hosts, so **these runs show no gain on the core.** Handing work to other threads is 1 to 4% of its time, so waking them is not the cause. Nobody took a profile.
+
+**The aims are missed:** 0.06 ms a request, no step over 50 ms, and five jobs of 156 chunks a second. `shardproof_core_part_seconds_total` and `shardproof_core_long_steps_total` now give both. This command has the shape, on a quiet machine:
 
 ```
 shardproof-lab bench --kind poseidon --gates 2^21 --witnesses 16 --scheme powers --chunk-size 512 --scenario market \
