@@ -39,6 +39,7 @@ are not kept up to date with the code; [`docs/`](../docs) is. Several cite `scri
 | [shared-reductions](shared-reductions.md) | What is left to gain on circuits that quintic rows do not help? |
 | [fast-chunks](fast-chunks.md) | How did a gate go from 38 to under 4 µs? |
 | [lean-workers](lean-workers.md) | What does a worker spend beyond the chunk function? |
+| [witnesses-abreast](witnesses-abreast.md) | How are a batch's witnesses sliced together? |
 
 ## The service
 
@@ -106,6 +107,15 @@ are not kept up to date with the code; [`docs/`](../docs) is. Several cite `scri
 | [reserved-shares](reserved-shares.md) | How is a tenant promised a share and a time, while nobody starves? |
 | [following-demand](following-demand.md) | How many cores should the service want, and how is no busy worker stopped? |
 | [strict-calls](strict-calls.md) | How are unknown parameters, other versions and mistyped key paths refused? |
+| [bare-sources](bare-sources.md) | What does a request cost the leader? |
+| [early-blame](early-blame.md) | Can a lie be blamed before the proof is whole? |
+| [strained-bucket](strained-bucket.md) | What gives way when the bucket is the bottleneck? |
+| [fewer-puts](fewer-puts.md) | Which of a job's PUTs can be saved? |
+| [judges-share-bundles](judges-share-bundles.md) | How does a judge get evidence that the service has lost? |
+| [same-circuit](same-circuit.md) | What do many tenants with one circuit repeat? |
+| [crate-split](crate-split.md) | Why is the coordinator four crates? |
+| [etcd-releases](etcd-releases.md) | Which releases of etcd do we test, and what is known of 3.6? |
+| [older-programs](older-programs.md) | Which code served only to let older programs run? |
 
 ## Testing and measuring
 
@@ -149,6 +159,7 @@ are not kept up to date with the code; [`docs/`](../docs) is. Several cite `scri
 | [stacked-service-review](stacked-service-review.md) | What did one find in the blame and pay of stacked runs? |
 | [review-garage-lots-and-lending](review-garage-lots-and-lending.md) | What did one find in Garage's patch, lots, lending and the autoscaler? |
 | [review-scheduler-and-tests](review-scheduler-and-tests.md) | Which hostile workers beat the event-driven scheduler? |
+| [review-last-bugs](review-last-bugs.md) | What did one find in five fixes for lost data and wrong answers? |
 | [mutants](mutants.md) | Which changes to the core, the ledger and the verifier does no test notice? |
 | [fault-campaign](fault-campaign.md) | What did checking every promise against a record of calls find? |
 | [campaign-runs](campaign-runs.md) | What did each run of the campaign do, and which planted bugs did it catch? |

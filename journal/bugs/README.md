@@ -20,6 +20,7 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [A ban was shown before a mark held its verdict](ban-shown-before-its-mark.md)
 - [One banned worker blocked every login](banned-worker-blocks-logins.md)
 - [Batches behind a failed one waited for a span that could not come](batches-behind-a-gap-wait-for-no-span.md)
+- [A job never ended while its only working machine was benched](benched-worker-holds-a-job.md)
 - [Blame of a run that had ended was lost with its leader](blame-ends-with-its-leader.md)
 - [A blob that gave an error was never taken for lost](blob-errors-never-count-as-damage.md)
 - [After a change of leader, a call deadlocked on its tenant's allowance](call-deadlocks-on-its-own-allowance.md)
@@ -45,12 +46,13 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [No check on real processes reached a lie in a large barrier at a crash](crash-test-stored-no-replies.md)
 - [Three more cut answers passed for whole](cut-answer-behind-a-proxy.md)
 - [Python returned an empty answer as success](cut-answer.md)
+- [A transfer that was cut short looked like a damaged input](cut-transfer-looks-like-damage.md)
 - [Damage could pass for an outage](damage-passes-for-an-outage.md)
 - [One damaged entry of a journal could free a liar](damaged-entry-frees-a-liar.md)
 - [One damaged key kept sound evidence out of every backup](damaged-key-costs-evidence.md)
 - [A liar went free if its chunk's key was damaged](damaged-key-frees-a-liar.md)
 - [A liar went free if its chunk's slice was damaged](damaged-slice-frees-a-liar.md)
-- [The dashboard's test can fail on an overloaded machine](dashboard-test-needs-a-long-straggle.md)
+- [The dashboard's test could fail on an overloaded machine](dashboard-test-needs-a-long-straggle.md)
 - [`doctor` passed a damaged setup](doctor-passes-a-damaged-setup.md)
 - [`doctor` passes a metadata store on which nobody can lead](doctor-passes-the-wrong-metadata.md)
 - [`doctor` passed two settings on which a coordinator exits](doctor-passes-two-settings.md)
@@ -137,6 +139,7 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [A revocation did not reach a container that had the tenants file mounted by itself](mounted-tenants-file.md)
 - [A worker whose record was moved away missed payslips](moved-record-loses-payslips.md)
 - [A trial that had become needless held up a receipt](needless-trial-holds-a-receipt.md)
+- [A new job waited ten seconds for workers who had gone](new-job-waits-for-former-workers.md)
 - [A new leader let tenants take the room of the bucket's reserve](new-leader-forgets-the-reserve.md)
 - [A leader that took over a backlog published nothing for a minute](new-leader-plans-for-each-task.md)
 - [Coordinators served a new deployment that had taken the place of theirs](newcomer-founds-over-lost-stores.md)
@@ -245,6 +248,7 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [A tenant could abandon uploads faster than they were collected](uploads-outrun-the-collector.md)
 - [A worker could use a presigned URL without end](url-serves-without-end.md)
 - [Verdicts were never archived](verdicts-never-archived.md)
+- [A repeated PUT could leave a blob on one node](version-is-deleted.md)
 - [`submit --wait` succeeded for a statement that was never proved](wait-for-another-statement.md)
 - [A run that waited for its cut key seemed to have gone back](waiting-run-shows-no-progress.md)
 - [`submit` died when its witness was rewritten](witness-rewritten.md)
