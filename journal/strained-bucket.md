@@ -54,6 +54,9 @@ An earlier run of the later build gave 2.5 for slices with 9.6 offered, and 2.4 
 
 We did not measure the other three limits apart. At first the budget for keys returned in 6 s, and one run then had ten seconds with no proof. It now takes 30 s.
 
+The smaller budget also met [a change to the backstop](../docs/scheduling.md#the-backstop), which no longer counts budgets. Requests then waited for the few holders, and were copied: the scheduler's test had 21 downloads at once, against 8 with no strain.
+So allowances are now stretched while that budget is spent, and it has at most four, with no loss of time. The runs above came before this. Withholding young requests' copies passed too, but broke the rule that the simulator checks.
+
 | not built | why |
 |---|---|
 | Hold back a later batch's packs, and refuse nothing | Those packs hold their tenant's memory, which an earlier batch may need. |
