@@ -21,7 +21,7 @@ pub struct Key {
 pub struct Keys {
     /// Names the cut.
     pub cut: Digest,
-    /// For each chunk. Every step reads the first, and heavy steps read all. A run may have only
+    /// For each chunk. Every step reads the first, and some read all. A run may have only
     /// the first so many of its cut's chunks.
     pub chunks: Arc<[Vec<Key>]>,
 }
@@ -33,6 +33,8 @@ pub struct Step {
     pub estimate: Time,
     /// Long enough to tell a worker's speed by. Workers do other steps first.
     pub is_heavy: bool,
+    /// Otherwise it reads only a chunk's first key.
+    pub reads_all_keys: bool,
 }
 
 /// All that one attempt of a run will ask.
@@ -89,6 +91,6 @@ impl Workload {
     /// The keys that a barrier reads.
     pub(crate) fn reads(&self, barrier: usize, chunk: u32) -> &[Key] {
         let keys = &self.keys.chunks[chunk as usize];
-        if self.steps[barrier].is_heavy { keys } else { &keys[..1] }
+        if self.steps[barrier].reads_all_keys { keys } else { &keys[..1] }
     }
 }

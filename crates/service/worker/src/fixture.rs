@@ -132,7 +132,8 @@ impl<L: Logic> Harness<L> {
                 }
                 Action::Delete(item) => drop(self.disk.remove(&item)),
                 Action::Compute(task) => {
-                    let is_heavy = |it: &Task| it.request().query.has_msm();
+                    let is_heavy =
+                        |it: &Task| it.request().query.is_heavy(it.request().place.log_lanes());
                     let may_run_beside = |old: &Task| match (is_heavy(old), is_heavy(&task)) {
                         (true, false) => true,
                         (false, true) => old.request().job.tenant != task.request().job.tenant,

@@ -68,6 +68,11 @@ impl Step {
         !matches!(self, Self::Lanes | Self::Rounds | Self::Table | Self::Fold)
     }
 
+    pub(crate) fn is_heavy(self, log_lanes: u8) -> bool {
+        // The helpers are those of one folded lane.
+        self.has_msm() && (self != Self::Helper || log_lanes < 3)
+    }
+
     pub(crate) fn reads(self) -> &'static [InputKind] {
         if self.has_msm() { InputKind::ALL } else { InputKind::OF_CHUNK }
     }
@@ -118,6 +123,12 @@ impl Query {
     /// Whether the answer takes an MSM. The other steps are field work only.
     pub fn has_msm(&self) -> bool {
         self.step().has_msm()
+    }
+
+    /// Whether it takes an MSM over a large part of a chunk with `2^log_lanes` lanes. Workers let other
+    /// steps go first.
+    pub fn is_heavy(&self, log_lanes: u8) -> bool {
+        self.step().is_heavy(log_lanes)
     }
 
     /// The kinds of input that the answer depends on.

@@ -1,17 +1,21 @@
 //! A worker, as the lab's scale model has it: two lanes that share one processor.
 
-use std::collections::HashMap;
-
+use foldhash::fast::FixedState;
 use shardproof_accountable::{Address, Id};
 use shardproof_circuit::Digest;
 use shardproof_scheduler::{Key, MILLISECOND, SECOND, Time};
+
+type HashMap<K, V> = std::collections::HashMap<K, V, FixedState>;
 
 /// A request that a machine has received.
 pub struct Task {
     pub request: Digest,
     pub run: Id,
     pub chunk: u32,
-    pub barrier: usize,
+    /// Its time on the usual machine, and what is added if that lacks the chunk's state.
+    pub usual: Time,
+    pub rebuilding: Time,
+    pub is_heavy: bool,
     pub priority: u64,
     pub keys: Vec<Key>,
     /// When it has its slice.

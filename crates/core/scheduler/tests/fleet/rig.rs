@@ -180,7 +180,13 @@ impl Rig {
             cut: Digest::default(),
             chunks: (0..self.chunks).map(|c| vec![key(c)]).collect(),
         };
-        let steps = STEPS.map(|estimate| Step { estimate, is_heavy: estimate == HEAVY }).into();
+        let steps = STEPS
+            .map(|estimate| Step {
+                estimate,
+                is_heavy: estimate == HEAVY,
+                reads_all_keys: estimate == HEAVY,
+            })
+            .into();
         let job = JobName { tenant: tenant.into(), batch, run: Self::run_id(batch) };
         let job = Job {
             workload: Workload { job, keys, chunk_rows: 1, steps },

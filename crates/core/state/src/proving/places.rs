@@ -77,9 +77,10 @@ impl Places {
 
     pub(crate) fn workload(&self, plan: &Plan) -> Workload {
         let RunSpec { job, cut, key, .. } = &self.spec;
-        let step = |&BarrierPlan { cost, has_msm, .. }| Step {
+        let step = |&BarrierPlan { cost, has_msm, is_heavy, .. }| Step {
             estimate: cost.as_micros() as Time,
-            is_heavy: has_msm,
+            is_heavy,
+            reads_all_keys: has_msm,
         };
         Workload {
             job: job.clone(),

@@ -32,9 +32,10 @@ impl Accepted {
         Self { digest: request.digest(), request, priority, needs, owed: 1, setbacks: 0 }
     }
 
-    /// Field work is quick and a whole barrier waits for it, so it goes before any MSM.
+    /// Field work is quick and a whole barrier waits for it, so it goes before any MSM. The small MSM of
+    /// a stacked chunk's helpers counts as field work.
     pub fn rank(&self) -> (bool, u64) {
-        (self.request.query.has_msm(), self.priority)
+        (self.request.query.is_heavy(self.request.place.log_lanes()), self.priority)
     }
 
     /// Nor does field work wait for an MSM that has begun, unless that has its chunk's state.

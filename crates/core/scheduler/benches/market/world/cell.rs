@@ -5,7 +5,7 @@ use std::sync::Arc;
 use rand::RngExt;
 use shardproof_scheduler::{Key, MILLISECOND, SECOND, Time};
 
-use super::{World, digest};
+use super::{World, digest, target};
 use crate::Cell;
 
 /// Of a chunk of 16 stacked witnesses on one fast core, and whether each has an MSM.
@@ -63,7 +63,8 @@ impl World {
 
     /// From a barrier's last answer until the next is asked.
     pub(super) fn gap(&self) -> Time {
-        50 * MILLISECOND + self.store.time_for(MARK_BYTES)
+        self.scene.fineness.map_or(50 * MILLISECOND, |_| target::GAP)
+            + self.store.time_for(MARK_BYTES)
     }
 
     fn keep_picking(&mut self, gap: Time, event: fn(&mut Self, usize)) {

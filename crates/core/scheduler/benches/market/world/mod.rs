@@ -1,6 +1,7 @@
 //! Jobs, machines and the store, around one scheduler.
 
 mod cell;
+mod target;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -16,6 +17,7 @@ use shardproof_scheduler::{
     Standing, Step, Time, Tuning, Usage, Workload,
 };
 
+use self::target::Cut;
 use crate::{
     Scene,
     machine::{Machine, Task},
@@ -54,6 +56,8 @@ type Event = Box<dyn FnOnce(&mut World)>;
 pub struct Tally {
     pub jobs: u64,
     pub latencies: Vec<Time>,
+    pub log: std::collections::HashMap<Digest, Vec<(Time, String)>>,
+    pub bars: BTreeMap<(usize, usize), Vec<Time>>,
     /// How far each job ended from where it was first expected to, as a share of its time.
     pub errors: Vec<f64>,
     pub busy: Time,
@@ -67,6 +71,11 @@ pub struct Tally {
 struct Job {
     workload: Workload,
     slice_bytes: Vec<u64>,
+    /// The usual time of each step on one chunk.
+    times: Vec<Time>,
+    rebuilding: Time,
+    is_acknowledged: bool,
+    asked: Time,
     due: Time,
     expected: Option<Time>,
     barrier: usize,
@@ -115,7 +124,7 @@ impl Job {
         Demand {
             workload: &self.workload,
             slice_bytes: &self.slice_bytes,
-            is_acknowledged: true,
+            is_acknowledged: self.is_acknowledged,
             is_resumed: false,
             is_inherited: false,
             attempt: 1,
@@ -133,6 +142,12 @@ impl World {
             let key = |kind, chunk| Key { digest: digest(number, kind, chunk), bytes: KEY_BYTES };
             let basis = |chunk| Key { digest: digest(0, 1, chunk), bytes: KEY_BYTES };
             let chunks = match scene.is_stacked {
+                _ if let Some(fineness) = scene.fineness => Cut {
+                    circuit: number as usize,
+                    fineness: fineness
+                        * if number == 2 { shardproof_scheduler::kor(10, 1) } else { 1 },
+                }
+                .keys(),
                 _ if scene.cell.is_some() => cell::keys(number),
                 true => (0..48).map(|chunk| vec![key(0, chunk % 4), basis(chunk)]).collect(),
                 false => (0..chunks).map(|chunk| vec![key(0, chunk), key(1, chunk)]).collect(),
@@ -194,6 +209,9 @@ impl World {
             while let Some(command) = self.scheduler.next_command() {
                 self.obey(command);
             }
+        }
+        if std::env::var("BARS").is_ok() {
+            println!("{}", self.scheduler.dump());
         }
         self.tally
     }
@@ -305,6 +323,12 @@ impl World {
             Some(_) => self.traffic.random_range(0..8usize).saturating_sub(5),
             None => tenant % self.circuits.len(),
         };
+        let (tenant, circuit) =
+            self.scene.fineness.map_or((tenant, circuit), |_| self.draw_tenant());
+        let cut = self.scene.fineness.map(|fineness| Cut {
+            circuit,
+            fineness: fineness * if circuit == 2 { shardproof_scheduler::kor(10, 1) } else { 1 },
+        });
         let mut keys = self.circuits[circuit].clone();
         if self.scene.is_stacked {
             keys.chunks = keys.chunks[..4 * self.traffic.random_range(8..=12)].into();
@@ -313,13 +337,26 @@ impl World {
         self.count += 1;
         let (run, chunks) = (Id(u128::from(self.count).to_be_bytes()), keys.chunks.len());
         let name = JobName { tenant, batch: self.count, run };
-        let steps = self
-            .steps
-            .iter()
-            .map(|&(time, is_heavy)| Step { estimate: 2 * time, is_heavy })
-            .collect();
+        let step = |(barrier, (time, has_msm)): (usize, (Time, bool))| {
+            (
+                time,
+                Step {
+                    estimate: 2 * time,
+                    reads_all_keys: has_msm,
+                    is_heavy: has_msm
+                        && !(cut.is_some() && barrier == 3 && shardproof_scheduler::k(1) > 0),
+                },
+            )
+        };
+        let (times, steps) =
+            cut.map_or(self.steps.into(), Cut::steps).into_iter().enumerate().map(step).unzip();
+        let chunk_rows = cut.map_or(1 << 17, |cut| cut.scaled(1 << 17));
         let job = Job {
-            workload: Workload { job: name, keys, chunk_rows: 1 << 17, steps },
+            workload: Workload { job: name, keys, chunk_rows, steps },
+            times,
+            rebuilding: cut.map_or(REBUILDING, |cut| cut.scaled(2 * REBUILDING)),
+            is_acknowledged: true,
+            asked: 0,
             slice_bytes: vec![if self.scene.is_stacked { SLICE_BYTES } else { 1 << 17 }; chunks],
             due: self.now,
             expected: None,
@@ -329,6 +366,7 @@ impl World {
             helpers: BTreeSet::new(),
         };
         self.jobs.insert(run, job);
+        cut.into_iter().for_each(|cut| self.upload(run, cut));
         self.news.push(run);
     }
 
@@ -339,7 +377,30 @@ impl World {
         if job.request(chunk) == request && job.wanted.remove(&chunk) {
             job.signers[chunk as usize] = Some(worker);
             job.helpers.insert(worker);
-            if job.wanted.is_empty() {
+            if job.wanted.is_empty() && job.is_acknowledged {
+                self.tally
+                    .bars
+                    .entry((job.signers.len(), job.barrier))
+                    .or_default()
+                    .push(self.now - job.asked);
+                if shardproof_scheduler::k(39) > 0 && self.now > 300 * SECOND {
+                    println!(
+                        "T {} {} {} {}",
+                        job.signers.len(),
+                        job.barrier,
+                        (self.now - job.asked) / 1000,
+                        self.tally
+                            .log
+                            .get(&request)
+                            .into_iter()
+                            .flatten()
+                            .map(|(t, s)| format!(
+                                "| {} {s} ",
+                                (*t as i64 - job.asked as i64) / 1000
+                            ))
+                            .collect::<String>()
+                    );
+                }
                 let gap = self.scene.cell.map_or(GAP, |_| self.gap());
                 self.at(self.now + gap, move |world| world.proceed(run));
             }
@@ -350,11 +411,29 @@ impl World {
         self.news.push(run);
         let job = self.jobs.get_mut(&run).expect("it is live");
         (job.barrier, job.wanted) = (job.barrier + 1, (0..job.signers.len() as u32).collect());
-        if job.barrier == self.steps.len() {
+        job.asked = self.now;
+        if job.barrier == job.times.len() {
             let job = self.jobs.remove(&run).expect("it is live");
             let (time, is_patient) = (self.now - job.due, job.workload.job.tenant == PATIENT);
             let error = job.expected.map(|end| end.abs_diff(self.now) as f64 / time as f64);
             self.tally.jobs += 1;
+            {
+                let mut c = BTreeMap::new();
+                for s in &job.signers {
+                    *c.entry(*s).or_insert(0u64) += 1000;
+                }
+                self.tally
+                    .bars
+                    .entry((job.signers.len(), 97))
+                    .or_default()
+                    .push(c.len() as u64 * 1000);
+                self.tally
+                    .bars
+                    .entry((job.signers.len(), 98))
+                    .or_default()
+                    .push(*c.values().max().unwrap());
+            }
+            self.tally.bars.entry((job.signers.len(), 99)).or_default().push(time);
             self.tally.latencies.extend((!is_patient).then_some(time));
             self.tally.errors.extend(error);
             self.tell(|it| it.vouch_for(job.helpers));
@@ -369,9 +448,32 @@ impl World {
             Command::Ask { worker, run, chunk, request, priority, is_hedge, .. } => {
                 self.tally.requests += 1;
                 self.tally.hedges += u64::from(is_hedge);
-                let Job { barrier, ref workload, .. } = self.jobs[&run];
+                let Job { barrier, ref workload, ref times, rebuilding, .. } = self.jobs[&run];
+                let (usual, is_heavy) = (times[barrier], workload.steps[barrier].is_heavy);
+                let rebuilding = if barrier > 0 { rebuilding } else { 0 };
                 let keys = &workload.keys.chunks[chunk as usize];
-                let keys = if self.steps[barrier].1 { keys } else { &keys[..1] }.to_vec();
+                if shardproof_scheduler::k(39) > 0 {
+                    let m = &self.machines[Machine::number(worker)];
+                    self.tally.log.entry(request).or_default().push((
+                        self.now,
+                        format!(
+                            "ask w{} r{} s{} q{}{}{}{}",
+                            Machine::number(worker),
+                            m.round_trip / 1000,
+                            m.speed,
+                            m.queue.len() + m.running.iter().flatten().count(),
+                            if m.straggles_until > self.now { " STRAG" } else { "" },
+                            if keys.iter().all(|k| m.keys.get(&k.digest) == Some(&true)) {
+                                ""
+                            } else {
+                                " COLD"
+                            },
+                            if is_hedge { " H" } else { "" }
+                        ),
+                    ));
+                }
+                let keys =
+                    if workload.steps[barrier].reads_all_keys { keys } else { &keys[..1] }.to_vec();
                 self.post(worker, move |world, number| {
                     let (now, is_stacked) = (world.now, world.scene.is_stacked);
                     let machine = &mut world.machines[number];
@@ -380,7 +482,17 @@ impl World {
                         ready = machine.download(now, SLICE_BYTES);
                         world.on(worker, ready, Self::work);
                     }
-                    let task = Task { request, run, chunk, barrier, priority, keys, ready };
+                    let task = Task {
+                        request,
+                        run,
+                        chunk,
+                        usual,
+                        rebuilding,
+                        is_heavy,
+                        priority,
+                        keys,
+                        ready,
+                    };
                     let queue = &mut world.machines[number].queue;
                     queue.insert(queue.partition_point(|it| it.priority <= priority), task);
                     world.work(number);
@@ -459,28 +571,36 @@ impl World {
             if let Some((request, _)) = done {
                 let Machine { straggles_until, round_trip, .. } = self.machines[number];
                 let delay = round_trip / 2 + Time::from(now < straggles_until) * cell::STRAGGLE;
+                let delay = delay + self.lag();
                 self.on(worker, now + delay, move |world, _| world.answered(worker, request));
             }
+            let crowding = self.crowding();
             let Machine { queue, running, warm, speed, keys, .. } = &mut self.machines[number];
             let fits = |it: &Task| {
-                usize::from(self.steps[it.barrier].1) == lane
+                usize::from(it.is_heavy) == lane
                     && running[lane].is_none()
                     && it.ready <= now
                     && it.keys.iter().all(|key| keys.get(&key.digest) == Some(&true))
             };
             let Some(next) = queue.iter().position(fits) else { continue };
-            let Task { request, run, chunk, barrier, .. } = queue.remove(next);
+            let Task { request, run, chunk, usual, rebuilding, .. } = queue.remove(next);
             let warm = warm.entry(run).or_default();
-            let rebuilds = barrier > 0 && !warm.contains(&chunk);
+            let usual = usual + if warm.contains(&chunk) { 0 } else { rebuilding };
             warm.push(chunk);
-            let usual = self.steps[barrier].0 + Time::from(rebuilds) * REBUILDING;
-            let took = (usual as f64 * self.rng.random_range(0.9..1.2) / *speed) as Time;
+            let took = (usual as f64 * self.rng.random_range(0.9..1.2) * crowding / *speed) as Time;
             let mut end = now + took;
             if let Some((_, other)) = &mut running[1 - lane] {
                 let shared = took.min(other.saturating_sub(now));
                 (*other, end) = (*other + shared, end + shared);
             }
             running[lane] = Some((request, end));
+            if shardproof_scheduler::k(39) > 0 {
+                self.tally
+                    .log
+                    .entry(request)
+                    .or_default()
+                    .push((now, format!("run w{number} {}", took / 1000)));
+            }
             self.tally.busy += took;
             for (_, end) in (*running).into_iter().flatten() {
                 self.on(worker, end, Self::work);
