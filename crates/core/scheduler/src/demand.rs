@@ -84,8 +84,12 @@ impl Workload {
     /// A guess at one attempt's time on one core. One row can cost a hundred times another, and the
     /// smallest request is not free.
     pub(crate) fn cost(&self) -> Time {
-        let steps = self.steps.iter().map(|step| step.estimate.max(MILLISECOND / 10));
-        self.chunks() as Time * steps.sum::<Time>()
+        self.chunks() as Time * self.step_costs().sum::<Time>()
+    }
+
+    /// What one request of each barrier adds to that.
+    pub(crate) fn step_costs(&self) -> impl Iterator<Item = Time> {
+        self.steps.iter().map(|step| step.estimate.max(MILLISECOND / 10))
     }
 
     /// The keys that a barrier reads.

@@ -171,28 +171,12 @@ impl Scheduler {
         (copies, held)
     }
 
-    /// Among other jobs, most of a chunk's holders are busy when it needs a hedge. In a backlog or a
-    /// small fleet, so is everybody else.
-    fn needs_spares(&self, cut: &Cut) -> bool {
-        self.is_thrifty()
-            && self.admission.waiting_jobs == 0
-            && self.fleet.census.pool_size(0) > SMALL_POOL
-            && self.rota.cuts.len() <= CUTS
-            && self.now <= cut.used + LULL
-    }
-
     /// Gives at most so many orders, and returns how many.
     fn prefetch_cut(&mut self, id: Digest, most: usize) -> usize {
         let (cut, cuts) = (&self.cuts[&id], self.rota.cuts.len());
         let (chunks, (mut copies, held)) = (cut.keys.chunks.len(), self.copies(cut));
         let is_quiet = cuts > CUTS && self.now > cut.used + LULL;
-        let wanted = match self.tuning.key_copies {
-            usual if is_quiet => usual.min(2),
-            usual if self.needs_spares(cut) && crate::k(11) > 1 => {
-                usual.saturating_mul(crate::k(11) as usize)
-            }
-            usual => usual,
-        };
+        let wanted = if is_quiet { self.tuning.key_copies.min(2) } else { self.tuning.key_copies };
         self.work += copies.iter().sum::<usize>() as u64;
         // In a small fleet everybody keeps a share. In a large one that would be far more copies.
         let is_large = self.fleet.census.pool_size(chunks) > chunks + SMALL_POOL;
@@ -212,11 +196,7 @@ impl Scheduler {
             let held = held.get(&address).copied().unwrap_or(0);
             let room = (worker.cache_bytes / 2 / cuts as u64 / chunk_bytes) as usize;
             let share = (wanted * chunks * worth(worker)).div_ceil(all);
-            // Where there are more workers than chunks, a run has no use for two on one worker.
-            let lacking = share
-                .min(if is_large && crate::k(11) == 0 { 1 } else { chunks })
-                .min(room)
-                .saturating_sub(held);
+            let lacking = share.min(chunks).min(room).saturating_sub(held);
             let fullness =
                 if is_large { (worker.fullness() + 1) * all / worth(worker) } else { held };
             wanting.extend((lacking > 0).then_some((fullness, address, lacking)));

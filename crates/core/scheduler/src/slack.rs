@@ -40,7 +40,7 @@ impl Slack {
     }
 
     pub fn at(&self, now: Time) -> Time {
-        ((crate::kor(5, TAIL) * self.median).saturating_sub(JITTER) + self.lag(now)).min(MOST_SLACK)
+        ((TAIL * self.median).saturating_sub(JITTER) + self.lag(now)).min(MOST_SLACK)
     }
 
     fn lag(&self, now: Time) -> Time {

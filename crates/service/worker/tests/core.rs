@@ -57,6 +57,22 @@ fn field_work_runs_beside_an_msm_unless_that_has_its_chunk() {
 }
 
 #[test]
+fn so_do_the_helpers_of_a_chunk_with_many_lanes() {
+    let wiring = Wiring { beta: 3.into(), gamma: 5.into(), delta: 7.into() };
+    for (log_lanes, running) in [(1, 1), (3, 2)] {
+        let cut = Fixture::generated_stack(Kind::Random, 32, 8, 3, 4).with_lanes(1, log_lanes);
+        let mut worker = Harness::new(core(1, ROOMY), Store::of(&cut));
+        let helper = Query::Helper { wiring, rho: vec![2.into(); log_lanes.into()] };
+        for request in [request(&cut, 0, Query::Wires), request(&cut, 1, helper)] {
+            worker.assign(&request, 0);
+            worker.finish_fetches();
+        }
+        assert_eq!(worker.tasks.len(), running);
+        assert!(matches!(worker.settle()[..], [Report::Reply(_), Report::Reply(_)]));
+    }
+}
+
+#[test]
 fn a_new_session_repeats_no_work_and_hears_only_what_it_asked_for() {
     let [running, queued, forgotten] = [0, 1, 2].map(wires);
     let mut worker = busy(&running, &[(&queued, 0), (&forgotten, 0)]);

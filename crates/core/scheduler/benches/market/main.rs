@@ -33,8 +33,8 @@ struct Scene {
     is_stacked: bool,
     /// It is one of the target's six cells, as `journal/the-target.md` has them.
     cell: Option<Cell>,
-    /// The cell's jobs are those of the target's last run, with so many times its chunks.
-    fineness: Option<u64>,
+    /// The cell's jobs are those of the target's last run, with so many times each circuit's chunks.
+    fineness: Option<[u64; 3]>,
     /// Its second half is measured.
     length: Time,
 }
@@ -90,13 +90,13 @@ const CELL: Scene = Scene {
     ..STREAM
 };
 const TAIL: Scene = Scene {
-    name: "tail-39",
+    name: "tail-39-126",
     cell: Some(Cell { warm: 1.0, pause: 0, lending_gap: 5 * SECOND }),
-    fineness: Some(1),
+    fineness: Some([1, 1, 2]),
     length: 600 * SECOND,
     ..CELL
 };
-const SCENES: [Scene; 27] = [
+const SCENES: [Scene; 29] = [
     LONE,
     BACKLOG,
     Scene { name: "faults-128", in_flight: 0, rate: 0.55, fault_gap: Some(4 * SECOND), ..BACKLOG },
@@ -132,18 +132,15 @@ const SCENES: [Scene; 27] = [
         ..CELL
     },
     TAIL,
-    Scene { name: "tail-78", fineness: Some(2), ..TAIL },
-    Scene { name: "tail-156", fineness: Some(4), ..TAIL },
+    Scene { name: "tail-39-63", fineness: Some([1; 3]), ..TAIL },
+    Scene { name: "tail-78-126", fineness: Some([2; 3]), ..TAIL },
+    Scene { name: "tail-78-252", fineness: Some([2, 2, 4]), ..TAIL },
+    Scene { name: "tail-156-252", fineness: Some([4; 3]), ..TAIL },
     Scene { name: "tail-large", workers: 260, rate: 4.0, ..TAIL },
     Scene { name: "tail-busy", rate: 4.0, ..TAIL },
 ];
 
 fn main() {
-    for kv in std::env::var("K").unwrap_or_default().split(',').filter(|it| !it.is_empty()) {
-        let (a, b) = kv.split_once('=').unwrap_or((kv, "1"));
-        shardproof_scheduler::K[a.parse::<usize>().unwrap()]
-            .store(b.parse().unwrap(), std::sync::atomic::Ordering::Relaxed);
-    }
     let mut args = std::env::args().skip(1).filter(|arg| !arg.starts_with('-'));
     let part = args.next().unwrap_or_default();
     let seed = args.next().map_or(0, |seed| seed.parse().expect("a seed is a number"));
@@ -156,29 +153,6 @@ fn main() {
             let place = (tally.latencies.len() as f64 * share) as usize;
             tally.latencies.get(place).map_or(f64::NAN, |&it| it as f64 / 1e6)
         };
-        if std::env::var("BARS").is_ok() {
-            let mut last = 0;
-            for ((c, b), v) in &tally.bars {
-                let mut v = v.clone();
-                v.sort();
-                if *c != last {
-                    print!("\n{c}:");
-                    last = *c;
-                }
-                if [0, 1, 3, 5, 11, 97, 98, 99].contains(b) {
-                    print!(
-                        "  [{b}] {}/{}/{}",
-                        v[v.len() / 2] / 1000,
-                        v[v.len() * 9 / 10] / 1000,
-                        v[v.len() * 99 / 100] / 1000
-                    );
-                }
-            }
-            println!();
-        }
-        if std::env::var("RAW").is_ok() {
-            println!("RAW {:?}", tally.latencies);
-        }
         println!(
             "{:14} {:5.2} jobs/s, median {:5.1} s, 99% {:5.1} s, {:4.1}% busy, {:4.1}% hedged; \
              a job: {:5.1} MB of keys, {:6.1} ms of scheduling, its end {:2.0}% off",

@@ -47,11 +47,7 @@ impl Scheduler {
 
     /// A lone job's hedges delay nobody else.
     fn unpaid(&self, run: &Run) -> u64 {
-        if self.admission.is_shared() && !(crate::k(4) > 0 && self.has_cores_to_spare()) {
-            self.queue.tenants[run.tenant].budget.unpaid()
-        } else {
-            0
-        }
+        if self.admission.is_shared() { self.queue.tenants[run.tenant].budget.unpaid() } else { 0 }
     }
 
     /// Asks a second worker for each request that it would answer sooner. A late worker is expected
@@ -73,22 +69,18 @@ impl Scheduler {
             // A worker has one hedge at a time, and none while it is late itself.
             let excused_until = self.now.saturating_sub(self.slack.at(self.now));
             let has_room = |it: &Worker| {
-                it.deadline() >= excused_until
-                    && (crate::k(15) > 0 || it.owed.iter().all(|owed| !owed.is_hedge))
+                it.deadline() >= excused_until && it.owed.iter().all(|owed| !owed.is_hedge)
             };
-            let offer = self.best_offer(id, chunk, |it| {
-                it.owed.is_empty()
-                    || (is_late || crate::k(13) > 0 && it.owed.iter().all(|o| !o.rank.0))
-                        && has_room(it)
-            });
-            has_idle &= is_late || offer.is_some() || crate::k(14) > 0;
+            let offer =
+                self.best_offer(id, chunk, |it| it.owed.is_empty() || is_late && has_room(it));
+            has_idle &= is_late || offer.is_some();
             let gains =
                 |it: &Offer| it.answer + JITTER + if is_late { 0 } else { it.afterwards } < eta;
             if let Some(Offer { worker, .. }) = offer.filter(gains) {
                 let (run, slot) = (&self.runs[&id], &self.runs[&id].slots[&chunk]);
                 let is_queued = |at: &&Address| {
                     let owed = self.fleet.workers[*at].owes(slot.request);
-                    !is_late && crate::k(22) == 0 && owed.is_some_and(|owed| owed.start > self.now)
+                    !is_late && owed.is_some_and(|owed| owed.start > self.now)
                 };
                 let queued: Vec<_> = self.placed(run, slot).filter(is_queued).copied().collect();
                 let (request, tenant) = (slot.request, run.tenant);
@@ -127,8 +119,7 @@ impl Scheduler {
             if !(1..MOST_PLACED).contains(&self.placed(run, slot).count()) {
                 continue;
             }
-            let is_late = workers()
-                .all(|worker| worker.lateness(self.now).max(worker.lag(self.now)) > patience);
+            let is_late = workers().all(|worker| worker.lateness(self.now) > patience);
             if (is_late || may_move) && self.now >= slot.next_offer[usize::from(is_late)] {
                 let eta = |it: &Worker| Some(it.eta(it.owes(slot.request)?, self.now, slack));
                 let eta = workers().filter_map(eta).min().filter(|&eta| eta > soon);

@@ -74,7 +74,7 @@ impl Scheduler {
         let mut lanes = self.lanes(run, lot);
         let job = Job::rest_of(run, self.tuning.spread);
         let shares = job.share_out(&mut lanes, chunks, self.reaches_to_try()).unwrap_or_default();
-        if self.admission.is_shared() && crate::k(19) == 0 {
+        if self.admission.is_shared() {
             job.add_slack(&mut lanes, shares);
         }
         let (duration, reviewed) = (shares.duration, (run.attempt, run.barrier));
@@ -107,15 +107,7 @@ impl Scheduler {
 
     /// While jobs queue, the fleet's output counts for more than the time of one.
     pub(super) fn reaches_to_try(&self) -> RangeInclusive<usize> {
-        if self.tuning.spread
-            || self.admission.waiting_jobs > 0 && !(crate::k(8) > 0 && self.has_cores_to_spare())
-        {
-            10..=10
-        } else if crate::k(9) > 0 {
-            crate::k(9) as usize..=crate::k(9) as usize
-        } else {
-            2..=10
-        }
+        if self.tuning.spread || self.admission.waiting_jobs > 0 { 10..=10 } else { 2..=10 }
     }
 
     pub(super) fn lanes(&self, run: &Run, lot: u64) -> Vec<Lane<'_>> {
@@ -145,10 +137,7 @@ impl Scheduler {
             let (slowness, round_trip) = (worker.slowness(self.busy), self.round_trip(worker));
             let record =
                 self.lateness(worker) + self.penalty(run, worker) + self.risk(run, &address);
-            let load = (self.load_before(run, &address, worker) as f64 * slowness) as Time
-                * crate::kor(21, 1)
-                / if self.has_cores_to_spare() { crate::kor(17, 1) } else { 1 }
-                + record;
+            let load = (self.load_before(run, &address, worker) as f64 * slowness) as Time + record;
             Lane {
                 address,
                 worker,
@@ -167,7 +156,6 @@ impl Scheduler {
     /// while requests grew overdue at the others.
     pub(super) fn penalty(&self, run: &Run, worker: &Worker) -> Time {
         let is_needed = self.admission.waiting_jobs > 0
-            && !(crate::k(8) > 0 && self.has_cores_to_spare())
             && !run.turn.is_reserved()
             && worker.measured.arrears < FORGIVEN_ARREARS;
         if is_needed { 0 } else { worker.measured.penalty(self.now) }
@@ -177,10 +165,7 @@ impl Scheduler {
     fn load_before(&self, run: &Run, address: &Address, worker: &Worker) -> Time {
         let others = worker.parts.keys().filter(|id| **id != run.workload.job.run);
         let others = others.filter_map(|id| self.runs.get(id));
-        let ahead = others.filter(|it| {
-            (it.turn.end <= run.turn.end || crate::k(7) > 0 && self.has_cores_to_spare())
-                && it.layout.is_some()
-        });
+        let ahead = others.filter(|it| it.turn.end <= run.turn.end && it.layout.is_some());
         let loads = ahead.filter(|it| self.now < it.active_at + DORMANT).map(|other| {
             let held = other.held_by(address);
             let owed = worker.owed.iter().filter(|owed| owed.run == other.workload.job.run);

@@ -60,9 +60,7 @@ impl Scheduler {
         if fleet.census.pool_size(chunks) <= SMALL_POOL {
             return fleet.in_pool(chunks, fleet.pool(chunks));
         }
-        let holders = fleet
-            .holders(&run.workload.keys.chunks[chunk as usize])
-            .take(crate::kor(23, 2) as usize * DRAWN);
+        let holders = fleet.holders(&run.workload.keys.chunks[chunk as usize]).take(2 * DRAWN);
         let idle = fleet.proven.draw_idle(lot).take(DRAWN);
         let crew = shuffled(run.homes.len(), lot).take(DRAWN / 2).filter_map(|at| run.homes[at]);
         let others = fleet.draw_from_pool(chunks, lot).take(DRAWN / 2);
@@ -88,12 +86,10 @@ impl Scheduler {
         let unread = keys.iter().skip(run.workload.reads(run.barrier, chunk).len());
         let lacking = unread.filter(|key| !worker.holds(key)).map(|key| key.bytes).sum();
         let afterwards = self.round_trip(worker).saturating_sub(shares.reach) * later
-            + ((if crate::k(16) > 0 { 0.0 } else { crowding })
-                * run.cost_from(run.barrier + 1) as f64) as Time
+            + (crowding * run.cost_from(run.barrier + 1) as f64) as Time
             + self.download(worker, lacking)
             + self.risk(run, &address);
-        let charge = if crate::k(6) > 0 && self.has_cores_to_spare() { 0 } else { owed.work / 2 }
-            + self.toll(run, chunk, &address, worker);
+        let charge = owed.work / 2 + self.toll(run, chunk, &address, worker);
         let free = worker.free_for(owed.rank, self.now, self.slack.at(self.now));
         let answer = owed.ready.max(free) + owed.work + worker.measured.penalty(self.now) + charge;
         Offer { worker: address, answer, afterwards: if run.is_repeat { 0 } else { afterwards } }

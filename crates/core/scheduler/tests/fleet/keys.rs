@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use shardproof_accountable::Address;
-use shardproof_scheduler::{Command, Key, MILLISECOND, SECOND, Time, Tuning};
+use shardproof_scheduler::{Command, Key, Keys, MILLISECOND, SECOND, Time, Tuning};
 
 use crate::rig::{Habit, Rig, address, key};
 
@@ -147,4 +147,24 @@ fn slow_marks_hold_back_keys_and_one_stall_does_not() {
     };
     let (stalled, strained) = (most_at_once(1), most_at_once(3));
     assert!(!stalled.0 && strained.0 && 2 * strained.1 <= stalled.1, "{stalled:?} {strained:?}");
+}
+
+#[test]
+fn a_fleet_of_twice_as_many_workers_as_chunks_has_four_copies_before_any_job() {
+    let mut rig = Rig::new(Tuning::default(), 40, 80);
+    (0..80).for_each(|number| _ = rig.join_with(number, Habit::Answers, 0..0, Vec::new()));
+    let chunks = (0..40).map(|chunk| vec![key(chunk)]).collect();
+    rig.scheduler.expect(&Keys { cut: Default::default(), chunks });
+    let mut copies = BTreeMap::new();
+    for _ in 0..50 {
+        rig.wait(100 * MILLISECOND);
+        for command in std::mem::take(&mut rig.commands) {
+            let Command::Prefetch { worker, keys } = command else { continue };
+            for Key { digest, .. } in keys {
+                *copies.entry(digest).or_insert(0) += 1;
+                rig.scheduler.cache_changed(worker, &[digest], &[]);
+            }
+        }
+    }
+    assert_eq!(Vec::from_iter(copies.into_values()), [4; 40]);
 }

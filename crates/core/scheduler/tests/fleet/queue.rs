@@ -164,3 +164,18 @@ fn a_batch_does_not_wait_behind_its_tenants_span() {
     rig.finish();
     assert_eq!(rig.ended.last().unwrap().0, 0);
 }
+
+#[test]
+fn on_a_fleet_that_keeps_up_a_job_passes_only_what_one_tenant_has_too_much() {
+    for (tenants, passes) in [(12, false), (1, true)] {
+        let mut rig = Rig::warm(Tuning::default(), 2, 32);
+        for batch in 0..12 {
+            rig.submit(&format!("tenant-{}", batch % tenants), batch);
+            rig.wait(MILLISECOND);
+        }
+        rig.submit("south", 50);
+        rig.finish();
+        let priority = |batch| rig.sent.iter().rfind(|sent| sent.batch == batch).unwrap().priority;
+        assert_eq!(priority(50) <= priority(11), passes, "{tenants} tenants");
+    }
+}

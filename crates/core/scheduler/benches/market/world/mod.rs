@@ -56,8 +56,6 @@ type Event = Box<dyn FnOnce(&mut World)>;
 pub struct Tally {
     pub jobs: u64,
     pub latencies: Vec<Time>,
-    pub log: std::collections::HashMap<Digest, Vec<(Time, String)>>,
-    pub bars: BTreeMap<(usize, usize), Vec<Time>>,
     /// How far each job ended from where it was first expected to, as a share of its time.
     pub errors: Vec<f64>,
     pub busy: Time,
@@ -75,7 +73,6 @@ struct Job {
     times: Vec<Time>,
     rebuilding: Time,
     is_acknowledged: bool,
-    asked: Time,
     due: Time,
     expected: Option<Time>,
     barrier: usize,
@@ -142,13 +139,9 @@ impl World {
             let key = |kind, chunk| Key { digest: digest(number, kind, chunk), bytes: KEY_BYTES };
             let basis = |chunk| Key { digest: digest(0, 1, chunk), bytes: KEY_BYTES };
             let chunks = match scene.is_stacked {
-                _ if let Some(fineness) = scene.fineness => Cut {
-                    circuit: number as usize,
-                    fineness: fineness
-                        * if number == 2 { shardproof_scheduler::kor(10, 1) } else { 1 },
+                _ if scene.cell.is_some() => {
+                    Cut::of(scene, number as usize).map_or_else(|| cell::keys(number), Cut::keys)
                 }
-                .keys(),
-                _ if scene.cell.is_some() => cell::keys(number),
                 true => (0..48).map(|chunk| vec![key(0, chunk % 4), basis(chunk)]).collect(),
                 false => (0..chunks).map(|chunk| vec![key(0, chunk), key(1, chunk)]).collect(),
             };
@@ -209,9 +202,6 @@ impl World {
             while let Some(command) = self.scheduler.next_command() {
                 self.obey(command);
             }
-        }
-        if std::env::var("BARS").is_ok() {
-            println!("{}", self.scheduler.dump());
         }
         self.tally
     }
@@ -325,10 +315,7 @@ impl World {
         };
         let (tenant, circuit) =
             self.scene.fineness.map_or((tenant, circuit), |_| self.draw_tenant());
-        let cut = self.scene.fineness.map(|fineness| Cut {
-            circuit,
-            fineness: fineness * if circuit == 2 { shardproof_scheduler::kor(10, 1) } else { 1 },
-        });
+        let cut = Cut::of(self.scene, circuit);
         let mut keys = self.circuits[circuit].clone();
         if self.scene.is_stacked {
             keys.chunks = keys.chunks[..4 * self.traffic.random_range(8..=12)].into();
@@ -337,26 +324,16 @@ impl World {
         self.count += 1;
         let (run, chunks) = (Id(u128::from(self.count).to_be_bytes()), keys.chunks.len());
         let name = JobName { tenant, batch: self.count, run };
-        let step = |(barrier, (time, has_msm)): (usize, (Time, bool))| {
-            (
-                time,
-                Step {
-                    estimate: 2 * time,
-                    reads_all_keys: has_msm,
-                    is_heavy: has_msm
-                        && !(cut.is_some() && barrier == 3 && shardproof_scheduler::k(1) > 0),
-                },
-            )
+        let step = |&(time, is_heavy): &(Time, bool)| {
+            (time, Step { estimate: 2 * time, is_heavy, reads_all_keys: is_heavy })
         };
-        let (times, steps) =
-            cut.map_or(self.steps.into(), Cut::steps).into_iter().enumerate().map(step).unzip();
+        let (times, steps) = cut.map_or_else(|| self.steps.iter().map(step).unzip(), Cut::steps);
         let chunk_rows = cut.map_or(1 << 17, |cut| cut.scaled(1 << 17));
         let job = Job {
             workload: Workload { job: name, keys, chunk_rows, steps },
             times,
             rebuilding: cut.map_or(REBUILDING, |cut| cut.scaled(2 * REBUILDING)),
             is_acknowledged: true,
-            asked: 0,
             slice_bytes: vec![if self.scene.is_stacked { SLICE_BYTES } else { 1 << 17 }; chunks],
             due: self.now,
             expected: None,
@@ -378,29 +355,6 @@ impl World {
             job.signers[chunk as usize] = Some(worker);
             job.helpers.insert(worker);
             if job.wanted.is_empty() && job.is_acknowledged {
-                self.tally
-                    .bars
-                    .entry((job.signers.len(), job.barrier))
-                    .or_default()
-                    .push(self.now - job.asked);
-                if shardproof_scheduler::k(39) > 0 && self.now > 300 * SECOND {
-                    println!(
-                        "T {} {} {} {}",
-                        job.signers.len(),
-                        job.barrier,
-                        (self.now - job.asked) / 1000,
-                        self.tally
-                            .log
-                            .get(&request)
-                            .into_iter()
-                            .flatten()
-                            .map(|(t, s)| format!(
-                                "| {} {s} ",
-                                (*t as i64 - job.asked as i64) / 1000
-                            ))
-                            .collect::<String>()
-                    );
-                }
                 let gap = self.scene.cell.map_or(GAP, |_| self.gap());
                 self.at(self.now + gap, move |world| world.proceed(run));
             }
@@ -411,29 +365,11 @@ impl World {
         self.news.push(run);
         let job = self.jobs.get_mut(&run).expect("it is live");
         (job.barrier, job.wanted) = (job.barrier + 1, (0..job.signers.len() as u32).collect());
-        job.asked = self.now;
         if job.barrier == job.times.len() {
             let job = self.jobs.remove(&run).expect("it is live");
             let (time, is_patient) = (self.now - job.due, job.workload.job.tenant == PATIENT);
             let error = job.expected.map(|end| end.abs_diff(self.now) as f64 / time as f64);
             self.tally.jobs += 1;
-            {
-                let mut c = BTreeMap::new();
-                for s in &job.signers {
-                    *c.entry(*s).or_insert(0u64) += 1000;
-                }
-                self.tally
-                    .bars
-                    .entry((job.signers.len(), 97))
-                    .or_default()
-                    .push(c.len() as u64 * 1000);
-                self.tally
-                    .bars
-                    .entry((job.signers.len(), 98))
-                    .or_default()
-                    .push(*c.values().max().unwrap());
-            }
-            self.tally.bars.entry((job.signers.len(), 99)).or_default().push(time);
             self.tally.latencies.extend((!is_patient).then_some(time));
             self.tally.errors.extend(error);
             self.tell(|it| it.vouch_for(job.helpers));
@@ -452,26 +388,6 @@ impl World {
                 let (usual, is_heavy) = (times[barrier], workload.steps[barrier].is_heavy);
                 let rebuilding = if barrier > 0 { rebuilding } else { 0 };
                 let keys = &workload.keys.chunks[chunk as usize];
-                if shardproof_scheduler::k(39) > 0 {
-                    let m = &self.machines[Machine::number(worker)];
-                    self.tally.log.entry(request).or_default().push((
-                        self.now,
-                        format!(
-                            "ask w{} r{} s{} q{}{}{}{}",
-                            Machine::number(worker),
-                            m.round_trip / 1000,
-                            m.speed,
-                            m.queue.len() + m.running.iter().flatten().count(),
-                            if m.straggles_until > self.now { " STRAG" } else { "" },
-                            if keys.iter().all(|k| m.keys.get(&k.digest) == Some(&true)) {
-                                ""
-                            } else {
-                                " COLD"
-                            },
-                            if is_hedge { " H" } else { "" }
-                        ),
-                    ));
-                }
                 let keys =
                     if workload.steps[barrier].reads_all_keys { keys } else { &keys[..1] }.to_vec();
                 self.post(worker, move |world, number| {
@@ -594,13 +510,6 @@ impl World {
                 (*other, end) = (*other + shared, end + shared);
             }
             running[lane] = Some((request, end));
-            if shardproof_scheduler::k(39) > 0 {
-                self.tally
-                    .log
-                    .entry(request)
-                    .or_default()
-                    .push((now, format!("run w{number} {}", took / 1000)));
-            }
             self.tally.busy += took;
             for (_, end) in (*running).into_iter().flatten() {
                 self.on(worker, end, Self::work);

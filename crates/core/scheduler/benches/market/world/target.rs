@@ -5,9 +5,10 @@ use std::sync::Arc;
 
 use rand::RngExt;
 use shardproof_accountable::Id;
-use shardproof_scheduler::{Key, MILLISECOND, SECOND, Time};
+use shardproof_scheduler::{Key, MILLISECOND, SECOND, Step, Time};
 
 use super::{World, digest};
+use crate::Scene;
 
 /// Of a chunk of `payments` in the coarsest cut, on one fast core, and whether each has an MSM.
 const STEPS: [(Time, bool); 12] = [
@@ -24,6 +25,8 @@ const STEPS: [(Time, bool); 12] = [
     (3_000, false),
     (125_000, true),
 ];
+/// The step whose MSM is small.
+const HELPER: usize = 3;
 /// `payments`, `poseidon` and `sha256`: the chunks of the coarsest cut, and their size in 2^17 rows.
 const CIRCUITS: [(u64, u64); 3] = [(39, 1), (34, 1), (63, 2)];
 /// From a barrier's last answer until the next is asked, beside the mark.
@@ -33,11 +36,15 @@ const SLICES_BYTES: u64 = 4_500_000;
 /// A circuit, cut into so many times the chunks of its coarsest cut.
 #[derive(Clone, Copy)]
 pub struct Cut {
-    pub circuit: usize,
-    pub fineness: u64,
+    circuit: usize,
+    fineness: u64,
 }
 
 impl Cut {
+    pub fn of(scene: Scene, circuit: usize) -> Option<Self> {
+        scene.fineness.map(|all| Self { circuit, fineness: all[circuit] })
+    }
+
     /// Of something that a chunk of 2^17 rows has.
     pub fn scaled(self, amount: u64) -> u64 {
         amount * CIRCUITS[self.circuit].1 / self.fineness
@@ -45,19 +52,19 @@ impl Cut {
 
     /// A shard and 16 bases for each chunk.
     pub fn keys(self) -> Arc<[Vec<Key>]> {
-        let bytes = self.scaled(700_000) * 17 / (17 - shardproof_scheduler::k(0));
+        let bytes = self.scaled(700_000);
         let key = |kind, chunk| Key { digest: digest(self.circuit as u128, kind, chunk), bytes };
         let chunks = 0..(CIRCUITS[self.circuit].0 * self.fineness) as u32;
-        chunks
-            .map(|chunk| {
-                (3..20 - shardproof_scheduler::k(0) as usize).map(|kind| key(kind, chunk)).collect()
-            })
-            .collect()
+        chunks.map(|chunk| (3..20).map(|kind| key(kind, chunk)).collect()).collect()
     }
 
-    /// No request is free.
-    pub fn steps(self) -> Vec<(Time, bool)> {
-        STEPS.map(|(time, has_msm)| (self.scaled(time) + MILLISECOND, has_msm)).into()
+    /// With their usual times. No request is free.
+    pub fn steps(self) -> (Vec<Time>, Vec<Step>) {
+        let step = |(barrier, (time, has_msm))| {
+            let (time, is_heavy) = (self.scaled(time) + MILLISECOND, has_msm && barrier != HELPER);
+            (time, Step { estimate: 2 * time, is_heavy, reads_all_keys: has_msm })
+        };
+        STEPS.into_iter().enumerate().map(step).unzip()
     }
 }
 
@@ -84,7 +91,6 @@ impl World {
                 job.slice_bytes[chunk as usize] = SLICES_BYTES / chunks;
                 job.wanted.insert(chunk as u32);
                 job.is_acknowledged = chunk + 1 == chunks;
-                job.asked = world.now;
                 world.news.push(run);
             });
         }
