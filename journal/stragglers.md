@@ -77,7 +77,7 @@ Halving the chunks of `sha256` alone gives most of the gain in the 99th percenti
 
 ## What lost
 
-All are switches in EXPERIMENT, and were tried beside most of the changes above, on two to six seeds.
+All are switches in c2c3d12b, and were tried beside most of the changes above, on two to six seeds.
 
 | | |
 |---|---|
