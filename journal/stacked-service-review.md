@@ -29,3 +29,5 @@ The last two were judged by reading alone.
 | **One damaged slice cleared colluders in other groups.** If the first table of a set that agrees could not be replayed, the audit went no further, and paid the set's other signers. | By reading |
 
 The documents no longer promise a proof's bytes (a1616ee8). The other two are fixed in 9f022e30. Their tests are `a_sample_costs_the_rows_of_all_its_lanes` and `a_table_that_cannot_be_replayed_clears_no_colluder`.
+
+The colluder whose own table could not be replayed was still paid for it, if the run was proved. Such a worker is now paid only for what is known to be true.

@@ -169,7 +169,10 @@ impl Proving {
             }
             _ => {
                 self.slice_waits.remove(&run);
-                self.audits.cleared.insert(run, Clearance { untried: [].into(), ..clearance });
+                let Clearance { passed, untried: untriable, .. } = clearance;
+                self.audits
+                    .cleared
+                    .insert(run, Clearance { passed, untried: [].into(), untriable });
                 self.account(run);
             }
         }

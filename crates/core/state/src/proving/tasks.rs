@@ -195,11 +195,14 @@ pub struct Clearance {
     pub passed: BTreeSet<Address>,
     /// Those whom a trial may yet convict. None of their answers may be paid.
     pub untried: BTreeSet<Address>,
+    /// Those whose trials can never be held. They are paid only for what is known to be true.
+    pub untriable: BTreeSet<Address>,
 }
 
 impl Clearance {
     pub fn covers(&self, line: &Line) -> bool {
         !self.untried.contains(&line.worker)
+            && !(self.untriable.contains(&line.worker) && line.testimony().is_some())
             && (!line.needs_sample() || self.passed.contains(&line.worker))
     }
 }

@@ -42,7 +42,8 @@ pub(super) async fn audit(task: &Audit, shop: &Workshop) -> Result<Audited, Setb
     let without = |lack| {
         let signers = lines.iter().filter(|_| has_failed).map(|line| line.worker);
         let doubted = doubts.iter().flat_map(|(_, replies)| replies).map(|it| it.worker);
-        let clearance = Clearance { untried: signers.chain(doubted).collect(), passed: [].into() };
+        let clearance =
+            Clearance { untried: signers.chain(doubted).collect(), ..Clearance::default() };
         let matters = !clearance.untried.is_empty() || !task.is_paid && !lines.is_empty();
         Ok(Audited { clearance, lacks: matters.then_some(lack), ..Audited::default() })
     };

@@ -353,7 +353,7 @@ async fn a_table_that_cannot_be_replayed_clears_no_colluder() {
         let mut trial = Trial::of([cut.clone(), cut.clone()], |it| it != array.ranges()).await;
         trial.rules.max_attempts = max_attempts;
         let receipt = trial.run(script).await;
-        assert!(receipt.proved);
+        assert!(receipt.proved && !credits(&receipt, 1).contains_key(&Credit::Redone));
         assert_eq!(trial.convicts, [0, 2, 10].map(address).into());
     }
 }
