@@ -43,6 +43,9 @@ impl Write {
     }
 }
 
+/// In the key of a pack, it follows the folder of its witness.
+pub const PACK_INFIX: &str = "/pack-";
+
 /// The key of a range of a blob. It can be read, and not written or listed.
 pub fn part_key(blob: &str, range: Range<u64>) -> String {
     format!("{blob}@{}-{}", range.start, range.end)

@@ -5,6 +5,7 @@ use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
 use lru::LruCache;
+use shardproof_writes::PACK_INFIX;
 use tokio::time::Instant;
 
 /// A blob is believed absent once every look for so long has missed it.
@@ -29,6 +30,8 @@ struct Lately {
     /// The first and the latest miss of each.
     absent: LruCache<String, (Instant, Instant)>,
     cut: LruCache<String, Cuts>,
+    /// The folder of each witness with a part that is believed damaged, and the latest look at one.
+    witnesses: LruCache<String, Instant>,
 }
 
 #[derive(Clone, Copy)]
@@ -41,7 +44,11 @@ struct Cuts {
 
 impl Suspicions {
     pub(super) fn new() -> Self {
-        let lately = Mutex::new(Lately { absent: LruCache::new(KEPT), cut: LruCache::new(KEPT) });
+        let lately = Mutex::new(Lately {
+            absent: LruCache::new(KEPT),
+            cut: LruCache::new(KEPT),
+            witnesses: LruCache::new(KEPT),
+        });
         Self { lately, control: Default::default() }
     }
 
@@ -67,7 +74,7 @@ impl Suspicions {
     /// Notes that a look which `began` then was cut `at` that byte, while other blobs were served.
     /// Returns for how many looks in a row that has been so, or `None` once it is believed.
     pub(super) fn cut(&self, part: &str, at: u64, began: Instant) -> Option<u32> {
-        let (all, now) = (&mut self.lately().cut, Instant::now());
+        let (Lately { cut: all, witnesses, .. }, now) = (&mut *self.lately(), Instant::now());
         let goes_on = |earlier: &Cuts| {
             earlier.at.abs_diff(at) <= SAME_POINT_BYTES && began < earlier.latest + FORGOTTEN_AFTER
         };
@@ -75,7 +82,15 @@ impl Suspicions {
         let earlier = all.get(part).copied().filter(goes_on).unwrap_or(fresh);
         let count = earlier.count.saturating_add(1);
         all.put(part.into(), Cuts { count, latest: now, ..earlier });
-        (count < CUTS_BELIEVED.0 || now - earlier.first < CUTS_BELIEVED.1).then_some(count)
+        // An audit reads a witness chunk by chunk, and must not wait anew for each.
+        let witness = part.split_once(PACK_INFIX).map(|(folder, _)| folder);
+        let found = witness.and_then(|folder| witnesses.get(folder));
+        let is_believed = found.is_some_and(|&at| began < at + FORGOTTEN_AFTER)
+            || count >= CUTS_BELIEVED.0 && now - earlier.first >= CUTS_BELIEVED.1;
+        if let Some(folder) = witness.filter(|_| is_believed) {
+            witnesses.put(folder.into(), now);
+        }
+        (!is_believed).then_some(count)
     }
 
     /// A look at it was not cut, or all blobs were.
@@ -98,6 +113,21 @@ impl Suspicions {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn the_packs_of_one_witness_share_one_wait() {
+        let suspicions = Suspicions::new();
+        let is_believed = |part| suspicions.cut(part, 0, Instant::now()).is_none();
+        let start = Instant::now();
+        assert!(!is_believed("one/pack-b"));
+        while !is_believed("one/pack-a") {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
+        assert!(start.elapsed() >= CUTS_BELIEVED.1 && is_believed("one/pack-c"));
+        assert!(!is_believed("one/spare-a") && !is_believed("other/pack-a"));
+        tokio::time::sleep(FORGOTTEN_AFTER).await;
+        assert!(!is_believed("one/pack-d"));
+    }
 
     #[tokio::test(start_paused = true)]
     async fn a_wait_is_shared_for_a_while_and_ends_however_slow_the_looks_are() {
