@@ -107,7 +107,7 @@ pub fn spare(slices: &[(InputKind, Source)]) -> String {
 
 /// Many slices in one blob.
 pub fn pack(id: Id, digest: Digest) -> String {
-    format!("{UPLOADS}/{id}/pack-{digest}")
+    format!("{UPLOADS}/{id}{}{digest}", shardproof_writes::PACK_INFIX)
 }
 
 /// The folder that one token's URL for a pack writes to. A URL cannot be taken back, so no job's

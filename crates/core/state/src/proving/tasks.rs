@@ -201,9 +201,9 @@ pub struct Clearance {
 
 impl Clearance {
     pub fn covers(&self, line: &Line) -> bool {
-        !self.untried.contains(&line.worker)
-            && !(self.untriable.contains(&line.worker) && line.testimony().is_some())
-            && (!line.needs_sample() || self.passed.contains(&line.worker))
+        let is_in_doubt = self.untried.contains(&line.worker)
+            || self.untriable.contains(&line.worker) && line.testimony().is_some();
+        !is_in_doubt && (!line.needs_sample() || self.passed.contains(&line.worker))
     }
 }
 
