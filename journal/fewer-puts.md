@@ -22,12 +22,13 @@ We did not time the three apart.
 
 **Packs.** They went further apart only while uploads overlapped, which short ones seldom do. An upload now counts for two seconds. In virtual time, uploads of 0.4 s that follow each other write at most five packs each. A lone upload is as before.
 
-**Replies.** In a stacked batch of `payments`, a reply has 440 to 1,270 bytes at every barrier but `table` and `fold`. Such replies now ride in their record up to 64 KiB in all, where the limit for 39 chunks was 19 KiB.
+**Replies in their record lost.** In a stacked batch of `payments`, a reply has 440 to 1,270 bytes at every barrier but `table` and `fold`. In eb0e5432 such replies rode in their record up to 64 KiB in all, where the limit for 39 chunks is 19 KiB.
 Those sizes are of chunks of 256 rows, and from them we expected to save eight PUTs. With `scripts/barrier-waits` on small stacked jobs of about 31 chunks, one run each, the replies took 4.4 PUTs where they took 7.9. Marks grew from 0.14 to 0.36 MB a job.
 With 156 chunks it can save next to nothing. We counted no full-size job.
+It was taken out, since every barrier waits for those marks. In the simulator, a clean fleet with 64 chunks also did 1 to 5% more work than at 9e9e329c, and a timed test failed.
 
 ## Not done
 
 - The archive's and the proof's PUTs are as they were. No barrier waits for them, and pages would change what is stored.
-- A barrier still takes a commit, a PUT and a LIST in turn.
+- A barrier still takes a commit, a PUT and a LIST in turn. The LIST waits for every node that answers its probes, so one slow node of three slows all barriers.
 - The collector's two listings still read a day's deleted rows, every three seconds. At 1 ms for 1,000 rows, that grows to seconds after some hours of full load.

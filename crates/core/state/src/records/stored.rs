@@ -17,9 +17,6 @@ const INLINE_BYTES: usize = 8 << 10;
 pub(super) const INLINE_ENTRY_BYTES: usize = 96 << 10;
 /// About what a record keeps of each reply that is in a blob: its signer, digests and signature.
 const SIGNATURE_BYTES: usize = 150;
-/// Short replies ride in their record up to this size, since marks carry that for less than a PUT costs.
-const WORTH_A_PUT_BYTES: usize = 64 << 10;
-const SHORT_REPLY_BYTES: usize = 1500;
 
 /// A value of any size, as a record holds it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,10 +49,7 @@ impl Stored {
     /// in marks. But the signatures stay in the record, so a blob saves nothing if the answers are short.
     pub fn name_body(run: Id, record: &Record) -> (Self, Option<(String, Bytes)>) {
         let most = match &record.body {
-            Some(Body::Replies(replies)) => {
-                let short = WORTH_A_PUT_BYTES.min(SHORT_REPLY_BYTES * replies.len());
-                short.max(INLINE_BYTES + 2 * SIGNATURE_BYTES * replies.len())
-            }
+            Some(Body::Replies(replies)) => INLINE_BYTES + 2 * SIGNATURE_BYTES * replies.len(),
             _ => INLINE_ENTRY_BYTES,
         };
         Self::name_within(most.min(INLINE_ENTRY_BYTES), &keys::journal(run), &record.body)

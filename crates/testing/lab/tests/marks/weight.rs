@@ -10,7 +10,7 @@ use tokio::time::sleep;
 
 use crate::bucket::Fate;
 use crate::overlap::{commit_and_await, marking_term};
-use crate::rig::{Site, eventually, published, truth};
+use crate::rig::{Site, eventually, truth};
 
 /// How many of these PUTs are in the folder, and their bytes.
 fn weigh(puts: &[(String, usize)], folder: &str) -> (usize, usize) {
@@ -40,20 +40,6 @@ async fn a_tiny_job_among_twenty_a_second_writes_few_objects_and_its_long_answer
     let counts = format!("{all:?} in all, {marks:?} of marks, {replies:?} of replies");
     assert!(all.0 <= 8 * JOBS && replies.0 <= JOBS, "{counts}");
     assert!(all.1 <= 110_000 * JOBS && marks.1 <= 70_000 * JOBS, "{counts}");
-}
-
-#[tokio::test(start_paused = true)]
-async fn of_a_job_of_forty_chunks_only_the_long_answers_take_a_put() {
-    let site = Site::proving(Fixture::generated(Kind::Random, 40 << 8, 0, 8)).await;
-    site.lead(async |leader| {
-        site.add_worker(&leader, 0, truth).await;
-        site.submit(&leader).await;
-        published(&leader, 0).await;
-    })
-    .await;
-    let mut puts = site.bucket.take_puts();
-    puts.retain(|(key, _)| key.starts_with(JOURNALS));
-    assert!(!puts.is_empty() && puts.iter().all(|(_, size)| *size > 60_000), "{puts:?}");
 }
 
 #[tokio::test(start_paused = true)]
