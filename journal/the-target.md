@@ -143,7 +143,7 @@ What to try, in this order:
 2. Cut a circuit for its cell's load as well as its workers, and place tenants by what they send.
 3. Hedge a straggler sooner at the three heavy barriers, and [overlap a spoiled job's attempts](spoiled-jobs.md).
 
-Two things went unexplained in the run on two stores. Workers got a slice with another digest eight times, and refused it. One Garage node answered 422 reads of four blobs with "version is deleted".
+The run on two stores also showed two bugs. Workers refused inputs for their digests, which were [transfers that the leader had cut short](bugs/cut-transfer-looks-like-damage.md). One Garage node answered 422 reads with ["version is deleted"](bugs/version-is-deleted.md).
 The runs of the last three questions took 725 core-hours.
 
 ## The sixth question
@@ -168,3 +168,25 @@ It used 3.2 cores, or 0.8 core-seconds a job. A fifth of that was switching and 
 The leader, the store, slicing, blame and placement have all changed since, each measured on one machine or in a model.
 
 **What do they gain on that same cell, and does it now carry the default cut?** The answer decides the default, before the whole target is run again.
+
+**No gain showed, on more crowded hosts, and the default cut is too fine.** This was b4f6890 with [early blame](early-blame.md), at 3.9 batches a second. Three runs followed each other on one cluster, and the table divides two of them by time.
+The first had a median of 9.2 s in all, and 62% within 10 s. The last two were stopped with 16 and 32 batches unfinished.
+
+| chunks of `payments` | cores that the host withheld | marks a second | the core thread | median | proofs a second |
+|---:|---|---:|---:|---:|---:|
+| 39 | 1.5 of the coordinator's 8 | 20 to 27 | 26 to 41% busy | 6 s | 3.8 |
+| 39 | 2.2 of one store member's 4 | 6 to 8 | 29 to 38% | 11 s | 3.9 |
+| 153 | about 0.1 of the coordinator's | 9 | 81 to 93% | 10 s | 3.3 |
+| 153 | 3 of the coordinator's | 4 | 100% | 29 to 41 s | 1.9 |
+| 77 | 1 to 4.6 of the coordinator's | 3 to 5 | 86 to 100% | 34 s | 2.3 |
+
+A request still costs the core thread 0.14 ms on a quiet host, so a leader makes about 7,000 a second. A service of several cells now cuts a circuit so that its leader keeps up with all its workers, which gives 39 chunks here.
+One cell keeps the fine cut. A lone job took about 3.2 s with either, but its keys were cold, and without IFMA its steps are 2.5 times as long.
+
+**One slow member of a store tripled every barrier,** though two would have made a quorum. A third of the requests went through it, and each mark's listing waited for it.
+Now a member whose probes take over twice the median's time, plus 5 ms, is asked last, and that listing does without it. Other listings still hear every node, since a restore wants even a blob that only one has.
+We did not take the first two answers always, since a request that is given up loses its connection. A slow leader of etcd still delays every commit. These runs took 73 core-hours.
+
+## The eighth question
+
+**With steady shares, slow members passed over and the default cut, does the whole target keep its times through both kills?** Lending and a takeover under load need all six cells.

@@ -33,6 +33,7 @@ use object_store::path::Path as Key;
 use object_store::{ObjectStore, ObjectStoreExt};
 
 use crate::error::Miss;
+use crate::members::Quorum;
 use crate::reserve::Reserve;
 use crate::{Error, StoreConfig};
 use cache::Cache;
@@ -69,6 +70,7 @@ pub struct Blobs {
     longest: u64,
     is_hasty: bool,
     is_impatient: bool,
+    quorum: Quorum,
 }
 
 enum Backend {
@@ -107,6 +109,7 @@ impl Blobs {
         Self {
             backend: Arc::new(backend),
             cache: None,
+            quorum: Quorum::All,
             held: Arc::new(Held::new()),
             suspicions: Arc::new(Suspicions::new()),
             inquests: Arc::default(),
@@ -207,6 +210,11 @@ impl Blobs {
             Error::NotFound(_) => Error::Unavailable(format!("a write of {key} got a 404")),
             error => error,
         })
+    }
+
+    /// The same store. Its listings wait for no node that lags, and may lack an unconfirmed blob.
+    pub(crate) fn without_laggards(&self) -> Self {
+        Self { quorum: Quorum::Quick, ..self.clone() }
     }
 
     /// The full keys of all blobs under `prefix`, at any depth, sorted.
@@ -348,7 +356,7 @@ impl Blobs {
         Ok(match &*self.backend {
             Backend::Memory(objects) => vec![ask(objects.clone()).await?],
             Backend::Folder(folder) => vec![folder.run(ask).await?],
-            Backend::S3(s3) => s3.all(|node| ask(node)).await?,
+            Backend::S3(s3) => s3.gather(self.quorum, |node| ask(node)).await?,
         })
     }
 }
