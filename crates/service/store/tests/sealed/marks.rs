@@ -9,7 +9,7 @@ async fn every_mark_gives_all_the_records() {
     let stores = Stores::new().await;
     let (term, mut expected) = stores.open().await.unwrap();
     for number in 0..200 {
-        let (key, gone) = (format!("job/{}", number % 23), format!("job/{}", number * 7 % 23));
+        let (key, gone) = (format!("job/{}", number % 23), format!("job/{}", number % 23 * 7 % 23));
         expected.remove(&gone);
         expected.insert(key.clone(), vec![number; 100]);
         term.commit(vec![Write::Delete(gone), put(&key, vec![number; 100])]).await.unwrap();
