@@ -91,8 +91,3 @@ All are switches in c2c3d12b, and were tried beside most of the changes above, o
 | Always use the workers at 80 ms | The 99th percentile gains 0.7 s, and the median loses 0.3. |
 
 We did not try interrupting an MSM for an earlier turn.
-
-## A test that measured noise
-
-`a_clean_fleet_is_steady_and_hedges_little` compared the workers' time with that of one earlier job. That gave 0.98 to 1.035 by the seed, against a limit of 1.03, and hedges that every job had cancelled out.
-It now compares with what the same jobs' first computations took. Its limit, seed and fleets are unchanged.
