@@ -108,6 +108,7 @@ are not kept up to date with the code; [`docs/`](../docs) is. Several cite `scri
 | [following-demand](following-demand.md) | How many cores should the service want, and how is no busy worker stopped? |
 | [strict-calls](strict-calls.md) | How are unknown parameters, other versions and mistyped key paths refused? |
 | [bare-sources](bare-sources.md) | What does a request cost the leader? |
+| [stragglers](stragglers.md) | What makes the tail of a busy cell, and which cut suits it? |
 | [early-blame](early-blame.md) | Can a lie be blamed before the proof is whole? |
 | [strained-bucket](strained-bucket.md) | What gives way when the bucket is the bottleneck? |
 | [fewer-puts](fewer-puts.md) | Which of a job's PUTs can be saved? |
@@ -160,6 +161,7 @@ are not kept up to date with the code; [`docs/`](../docs) is. Several cite `scri
 | [review-garage-lots-and-lending](review-garage-lots-and-lending.md) | What did one find in Garage's patch, lots, lending and the autoscaler? |
 | [review-scheduler-and-tests](review-scheduler-and-tests.md) | Which hostile workers beat the event-driven scheduler? |
 | [review-last-bugs](review-last-bugs.md) | What did one find in five fixes for lost data and wrong answers? |
+| [review-last-changes](review-last-changes.md) | What did one find in the changes since 9e9e329, and in the tests that they changed? |
 | [mutants](mutants.md) | Which changes to the core, the ledger and the verifier does no test notice? |
 | [fault-campaign](fault-campaign.md) | What did checking every promise against a record of calls find? |
 | [campaign-runs](campaign-runs.md) | What did each run of the campaign do, and which planted bugs did it catch? |

@@ -190,3 +190,32 @@ We did not take the first two answers always, since a request that is given up l
 ## The eighth question
 
 **With steady shares, slow members passed over and the default cut, does the whole target keep its times through both kills?** Lending and a takeover under load need all six cells.
+
+**No. Two starved leaders fell behind, so the rate was missed too.** 6ca3ce1 ran with another seed, and its stores had four cores each. Before the run we replaced one starved coordinator's machine, and got one that was hardly better.
+Cell 0's leader was killed after 143 s, and a member of cell 1's store after 223 s. We stopped after 447 s, with 129 of 4,600 batches unfinished. All other proofs verified. The median was 6.6 s, 67% were within 10 s, and the slowest took 305 s.
+
+| cell | cores withheld from its leader, of 8 | batches a second | median | slowest | within 10 s | of those due after 40 s |
+|---:|---:|---:|---:|---:|---:|---:|
+| 3 | 0.7 | 1.9 | 4.5 | 12.0 | 98.4% | 99.2% |
+| 1, with the killed store member | 1.0 | 2.8 | 5.5 | 17.2 | 94.6% | 97.1% |
+| 2 | 1.1 | 3.6 | 5.4 | 15.8 | 96.0% | 99.7% |
+| 0, with the killed leader | 2.1 | 2.4 | 6.6 | 19.4 | 86.7% | 90.3% |
+| 5 | 3.9 | about 2 | over 45 | over 180 | under 9% | none |
+| 4 | 4.2 | about 2.7 | over 50 | over 300 | under 9% | none |
+
+After the kill, cells 0 and 1 changed machines. The second column is that of the first.
+
+- **A leader with half its cores withheld makes 1.3 to 2 proofs a second,** and its core thread is full. Nothing moves its cell or its tenants to a better machine.
+- **Its rate then falls,** to 0.6 in cell 4's worst minute. It marks workers unresponsive and copies their requests. Workers were lent to and fro, 7,000 times in five minutes, since a cell with a backlog still follows every swing. We have not separated those causes.
+- **A cold fleet uses up the 1%.** Its workers had joined a minute before, and only half of the first ten seconds' batches were in time.
+
+The fifth question's hosts were crowded too, and no cell fell behind there. We have no record by which to compare the two, so we cannot rule out that a starved leader now does worse. `sha256` has twice the chunks that it had then.
+
+All 22 spoilers were convicted, and the first 33 verdicts match the rogues' logs. We copied those logs too early to check the last three. The benchmark replayed 17 bundles.
+By the end five of the six leaders' hosts were starved, so we did not try a lower rate. The run took 311 core-hours.
+
+What to try, in this order:
+
+1. Let a leader whose core thread is full hand its cell to a coordinator with time to spare. Until then, let it neither lend nor borrow, and count its own delay against no worker.
+2. Make a request cheaper: reports, planning and opening barriers each take about a third of the thread.
+3. Give new workers work before the load needs them, so that their speeds are known.

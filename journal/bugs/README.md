@@ -6,6 +6,7 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [Adding a second setup gave a live circuit another id and key](added-setup-changes-an-id.md)
 - [Unread answers, and one large slice, took more than a tenant's allowance](answers-and-slices-beyond-the-allowance.md)
 - [A damaged first copy of a cut key freed a liar](audit-reads-one-cut-key.md)
+- [An audit waited 20 s for each damaged chunk](audit-waits-for-each-chunk.md)
 - [A restore gave up a damaged record that its backup had](backup-does-not-mend-a-record.md)
 - [A restore took a damaged receipt key, or none, in silence](backup-key-unchecked.md)
 - [A backup lacked the key that signs receipts](backup-lacks-the-receipt-key.md)
