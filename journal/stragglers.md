@@ -91,3 +91,8 @@ All are switches in c2c3d12b, and were tried beside most of the changes above, o
 | Always use the workers at 80 ms | The 99th percentile gains 0.7 s, and the median loses 0.3. |
 
 We did not try interrupting an MSM for an earlier turn.
+
+## A test that we took for noise
+
+`a_clean_fleet_is_steady_and_hedges_little` compares the workers' time with that of one earlier job. It gave 1.035 against a limit of 1.03, and 0c1029b7 replaced its measure.
+That was too quick. It passed again once [short replies](fewer-puts.md) were back in blobs, so its measure is as it was.
