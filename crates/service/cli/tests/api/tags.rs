@@ -54,7 +54,7 @@ fn an_earlier_judge_agrees_with_ours_or_cannot_read_the_request() {
         let verdict = |request: &Request, answer: &Answer| {
             let reply = Reply::sign(&worker, request.digest(), answer.to_bytes().into());
             let Testimony { worker, answer, signature, .. } = (&reply).into();
-            let is_new = request.is_extended;
+            let is_new = !request.to_bytes().starts_with(b"shardproof/4/");
             let (request, inputs) =
                 (request.clone(), inputs.iter().map(|it| it.clone().into()).collect());
             let bytes = Evidence { request, worker, answer, signature, inputs }.to_bytes();
