@@ -313,7 +313,7 @@ fn jobs_outlive_the_coordinator() {
 
 #[test]
 fn jobs_outlive_the_leader() {
-    let report = bench(2, "--workers 4 --scenario failover --check-local");
+    let report = bench(4, "--workers 4 --scenario failover --check-local");
     assert!(struck(&report, "leader_killed") + struck(&report, "leader_frozen") > 0, "{report}");
 }
 
