@@ -16,7 +16,7 @@ That broke P50, P54 and P117. The service's own tests use a store in memory, whi
 |---|---|
 | The simulator's check of the backstop, `watch.rs` (b7aea96c, cc0f5d74) | For the seeds of `simulate` it is as strict as at a4579d19. **In a model of a large fleet it is still weaker:** a worker without keys is excused beside enough laggards, and the scheduler itself lists those. It is stricter than at 9e9e329c below eight allowances, since a spent budget alone excuses nothing. From eight on, the excuse now goes on, but only beside 255 laggards or for a laggard itself. |
 | `a_spent_budget_for_keys_withholds_no_copy_…` (b7aea96c) | Stricter. It demands the same nine copies one allowance sooner. |
-| The scheduler's rig (8882c53f, 5dd099cf, ba4beb67) | As strict. Each new field has the value that keeps the old behaviour. |
+| The scheduler's rig (8882c53f, 5dd099cf, 740e0cc3) | As strict. Each new field has the value that keeps the old behaviour. |
 | Two tests of hidden liars, and `a_table_that_cannot_be_replayed_…` (62e7f3e2, ea5ea980) | At first weaker: they allowed two attempts, which turns early blame off, and two no longer ran with the default. Each now keeps its old assertions there, and demands the same convicts with the default. With the default, two liars may now cost two rewinds, where they cost one. |
 | The rig in `trial.rs` lets three simulated seconds pass before it calls a run stuck (ea5ea980) | Sound. It had no clock, and a recall needs one. It still demands the receipt. |
 | `a_liar_is_slashed_though_votes_bundles_and_blocks_are_lost` (f7d58993) | As strict. It kills the market too, so that a judge still lacks the bundle. No assertion changed. |
