@@ -8,7 +8,7 @@ The reviewer built no Rust, so each verdict on a Rust test comes from reading it
 It gained a rolling upgrade (`--upgrade-from`), and a lie about a witness that gives read errors (`slice_of_a_lie`, P117).
 
 **An audit waited 20 s for each damaged chunk in turn.** The workers handed the liar's slices back within 0.2 s of the job's failure, but the liar was still free 90 s later. The tenant's other audits waited too, and so did their receipts.
-That broke P50, P54 and P117. The service's own tests use a store in memory, which reports damage at once. [131aa875](bugs/audit-waits-for-each-chunk.md) is the fix.
+That broke P50, P54 and P117. The service's own tests use a store in memory, which reports damage at once. With [the fix](bugs/audit-waits-for-each-chunk.md), bba536d5, the verdict comes 21 s after the lie.
 
 ## Tests and checks that changed
 
@@ -24,7 +24,9 @@ That broke P50, P54 and P117. The service's own tests use a store in memory, whi
 | `two_of_the_largest_that_make_headway_…` (6f3b3392) | As strict. It closes the side lane, which would now let it pass without a turn. |
 | `one_bundle_is_filed_…` (dbc8f4e2), the request tags (8eadccfa), packs and the marks' rig (3b58bdd6, f05f2bcb) | As strict: moved, widened or given parameters. |
 | `a_worker_fetches_only_what_it_was_assigned_…`, and the clients' steering (d47aa0b7) | Stricter. Only the cases for deleted fallbacks are gone. |
+| A test of marks (89a1f5fb) | As strict. Its byte overflowed, so it now deletes other keys, as often as before. |
 | The dashboard's test (df9a9e9c) | Its assertions are the same. It now forces the straggler's scene, with a silence that grows on a slow machine. |
+| `a_clean_fleet_is_steady_and_hedges_little` | Unchanged in the end. It failed, 0c1029b7 changed its measure, and 6ca3ce17 restored that once the cause was gone. **Its margin is thin.** On the small fleet, seeds 0 to 3 give 1.011, 1.031, 0.994 and 1.026, against a limit of 1.03 for seed 0. At 9e9e329c they gave 0.983 to 1.002. |
 
 ## What reading found
 
@@ -34,9 +36,9 @@ No change showed a way to convict an honest worker, to send a challenge before i
 - **A benched liar can fail a true job,** if a key is damaged and a request has waited eight allowances. The failure names the key.
 - **Honest answers to one false challenge go unpaid** when early blame cuts an attempt short.
 - **A strained bucket refuses a batch that is two or more behind a gap,** as `queue_full`, even if those between are proved.
-- **The bound on waiting assumes more:** its honest workers must keep to the limits in their downloads too.
+- **The bound on waiting assumes more:** its honest workers must keep to the limits in their downloads too. Its allowance is also eight times as long while the bucket is strained and the budget for keys is spent.
 - **A passing cut of a sound pack can count as damage,** within 10 s of a failed read of the same damaged witness.
-- **Keys can still fill a narrow link under overload,** as [its own entry](strained-bucket.md) says. That is against P89 and P115, and the check's keys are too small to show it.
+- **Keys can still fill a narrow link under overload,** as [its own entry](strained-bucket.md) says. bd1d0bc5 may help, but that run was not repeated. It is against P89 and P115, and the check's keys are too small to show it.
 
 ## What was not tried
 
