@@ -6,12 +6,61 @@ The machine had 32 cores, and was busy with other work. A run with no `--faults`
 Every commit that this page names under "With the fixes", but for 1d2e3f7, was a step on the way to 1d2e3f7 and is **not in the history**. So those runs cannot be repeated on the same code.
 7702f26+ is that step with the `deploy/` scripts of 51f2683.
 
+## With early blame, recalled slices and a strained bucket, on 6ca3ce17
+
+Somebody who wrote none of the service made these 21 runs, and [reviewed the changes](review-last-changes.md). The machine's load was between 10 and 350.
+
+- On 6ca3ce17, 9 runs had 60 minutes of faults or overload, 621,459 calls, 38,719 jobs, 691 faults, 36,106 verified proofs and 407 verdicts. No promise broke.
+- Before that, 10 runs had 26 minutes on an unmerged build: b4f68905 with early blame. **P50, P54 and P117 broke in two of them,** by one bug. No proof was wrong, and no job was lost.
+
+| commit | `scripts/check-promises` | calls | jobs | faults | terms | proofs verified | verdicts | broken (cases) |
+|---|---|---|---|---|---|---|---|---|
+| 9e9e329c | `--seed 277998 --minutes 0.7 --faults bad-blobs --only slice_of_a_lie` | 12,953 | 257 | 8 | 2 | 219 | 12 | none |
+| 9e9e329c | `--seed 579516 --minutes 0.8 --faults bad-blobs --only slice_of_a_lie` | 32,189 | 999 | 4 | 2 | 838 | 20 | P54 (2), P117 (1) |
+| unmerged | `--seed 419788 --minutes 4 --faults kill,terminate,depose,ambush --pace 2 --upgrade-from OLD` | 39,420 | 1,076 | 157 | 34 | 933 | 41 | none |
+| unmerged | `--seed 729759 --minutes 4 --faults plain,staged --embedded --pace 3` | 23,738 | 913 | 127 | 14 | 795 | 28 | none |
+| unmerged | `--seed 904164 --minutes 3 --cells 3 --faults plain,overload` | 50,239 | 4,055 | 53 | 31 | 3,890 | 33 | none |
+| unmerged | `--seed 769944 --minutes 2.5 --faults bad-blobs,cheater --only slice_of_a_lie` | 35,829 | 1,210 | 6 | 2 | 1,024 | 28 | P50 (4), P54 (5), P117 (1) |
+| unmerged | `--seed 181817 --minutes 1 --faults bad-blobs --only slice_of_a_lie` | 27,831 | 895 | 4 | 2 | 776 | 19 | P50 (1), P54 (5), P117 (1) |
+| unmerged | `--seed 196819 --minutes 1.5 --faults overload` | 33,436 | 6,016 | 1 | 1 | 5,848 | 11 | none |
+| unmerged | `--seed 977294 --minutes 3 --cells 2 --faults plain,bucket-rollback,etcd-lost,backup,both-back --pace 2` | 31,264 | 661 | 22 | 14 | 574 | 25 | none |
+| unmerged | `--seed 539408 --minutes 2.5 --faults one-member` | 31,525 | 1,250 | 15 | 1 | 1,068 | 29 | none |
+| unmerged | `--seed 505772 --minutes 2 --seaweedfs --pace 2` | 20,488 | 507 | 54 | 10 | 429 | 12 | none |
+| unmerged | `--seed 182104 --minutes 2.5 --faults slow-store,sitter,large-lie,slow-worker` | 22,471 | 576 | 14 | 2 | 478 | 24 | none |
+| 6ca3ce17 | `--seed 132649 --minutes 8 --cells 3 --faults plain,overload` | 129,092 | 10,083 | 120 | 66 | 9,803 | 62 | none |
+| 6ca3ce17 | `--seed 228256 --minutes 8 --faults staged` | 80,104 | 3,010 | 31 | 5 | 2,506 | 89 | none |
+| 6ca3ce17 | `--seed 769944 --minutes 2.5 --faults bad-blobs,cheater --only slice_of_a_lie` | 30,969 | 727 | 10 | 3 | 646 | 33 | none |
+| 6ca3ce17 | `--seed 567107 --minutes 9 --cells 2 --faults plain,bucket-rollback,etcd-lost,backup,both-back --pace 1.5` | 78,927 | 1,555 | 71 | 34 | 1,322 | 33 | none |
+| 6ca3ce17 | `--seed 365388 --minutes 8 --faults plain --pace 2 --upgrade-from OLD` | 64,203 | 2,085 | 198 | 30 | 1,755 | 57 | none |
+| 6ca3ce17 | `--seed 448666 --minutes 6 --faults load` | 88,852 | 15,575 | 13 | 2 | 15,300 | 46 | none |
+| 6ca3ce17 | `--seed 387692 --minutes 8.5 --embedded --faults plain,bucket-rollback,etcd-lost,backup,both-back --pace 2` | 48,652 | 1,723 | 109 | 20 | 1,422 | 50 | none |
+| 6ca3ce17 | `--seed 688957 --minutes 5 --seaweedfs --faults plain,drill` | 45,504 | 1,489 | 99 | 17 | 1,266 | 22 | none |
+| 6ca3ce17 | `--seed 975412 --minutes 5 --faults one-member` | 55,156 | 2,472 | 40 | 1 | 2,086 | 15 | none |
+
+`OLD` has the programs of 9e9e329c. Seed 769944 was repeated once, after the fix. All other seeds are fresh.
+
+### The failures
+
+The two runs on 9e9e329c tried the new scene on a build that recalls no slice. In the first, the liar never lied about the damaged job, so the scene was changed. The second failed, as it should.
+
+In seed 181817, [an audit waited 20 s for each damaged chunk](bugs/audit-waits-for-each-chunk.md), so a verdict and some receipts had not come when the run ended. bba536d5 mends that.
+Seed 769944 had the same late receipts. Its P117 shows nothing, since the scene then removed the liar before the recall.
+
+### What was not judged
+
+- **P89 and P107 with several cells.** No flood among plain faults had enough calm time. They were judged with one cell, in seeds 196819 and 448666.
+- **P112, six times on 6ca3ce17.** The client stopped watching early, for a disaster or a scene.
+- **One expectation in seed 977294.** Its record was deleted before anybody had read which.
+
+The staged run on 6ca3ce17 did not draw a damaged cut key, a damaged pack with no lie, or P75's attack. No run had staged faults on embedded stores there.
+Published work was lost only where the promises allow it: since the backup when every disk was destroyed, and under `restore --accept-loss`.
+
 ## With Noir, pay for lots and a budget for keys, on 1907ffe0
 
 Somebody who wrote none of the service made these 14 runs, and repeated none. The machine's load was between 20 and 190.
 
 - On 1907ffe0, eight runs had 60 minutes of faults or overload, 572,929 calls, 29,705 jobs, 571 faults, 27,277 verified proofs and 392 verdicts. No promise broke.
-- On ab83db48, five commits earlier, six runs had 29 minutes. **P107 broke once, and no later commit addresses that.** No proof was wrong, and no job was lost.
+- On ab83db48, five commits earlier, six runs had 29 minutes. **P107 broke once.** No proof was wrong, and no job was lost.
 
 | commit | `scripts/check-promises` | calls | jobs | faults | terms | proofs verified | verdicts | broken (cases) |
 |---|---|---|---|---|---|---|---|---|
@@ -39,7 +88,7 @@ A trial of those clients, `--seed 612489 --minutes 2 --faults kill --pace 0.3` o
 In seed 985190, a job of a tenant with a reserved share took 10.9 s of calm time beside a backlog, against its target of 10 s.
 One Garage node had been wiped and another restarted, and no cell could keep a leader until 27 s after the last fault. The job came 6 s later, 0.8 s into a new term.
 Two workers logged its first requests within 14 ms of each other, 10.0 s after they had joined that term. All the rest took 1.6 s.
-So the bucket that had just returned may have held reads of its inputs. That was not established.
+So the bucket that had just returned may have held reads of its inputs. That was not established. The likely cause, [a wait for workers who had gone](bugs/new-job-waits-for-former-workers.md), was found later and mended in 8882c53f.
 
 ### What was not judged
 

@@ -24,6 +24,8 @@ That broke P50, P54 and P117. The service's own tests use a store in memory, whi
 | `two_of_the_largest_that_make_headway_…` (6f3b3392) | As strict. It closes the side lane, which would now let it pass without a turn. |
 | `one_bundle_is_filed_…` (dbc8f4e2), the request tags (8eadccfa), packs and the marks' rig (3b58bdd6, f05f2bcb) | As strict: moved, widened or given parameters. |
 | `a_worker_fetches_only_what_it_was_assigned_…`, and the clients' steering (d47aa0b7) | Stricter. Only the cases for deleted fallbacks are gone. |
+| The request tags again (2ac84e56) | As strict as at 9e9e329c. 8eadccfa had demanded that 80150ee read tag 5, which it never had. This review had missed that. |
+| `jobs_outlive_the_leader` (be0bbd9d) | As strict. It had failed because both jobs ended before their blows, which is no fault of the service. It now has four jobs, with the same timing and assertions. A first remedy, an earlier blow, would have been narrower, and was dropped. |
 | A test of marks (89a1f5fb) | As strict. Its byte overflowed, so it now deletes other keys, as often as before. |
 | The dashboard's test (df9a9e9c) | Its assertions are the same. It now forces the straggler's scene, with a silence that grows on a slow machine. |
 | `a_clean_fleet_is_steady_and_hedges_little` | Unchanged in the end. It failed, 0c1029b7 changed its measure, and 6ca3ce17 restored that once the cause was gone. **Its margin is thin.** On the small fleet, seeds 0 to 3 give 1.011, 1.031, 0.994 and 1.026, against a limit of 1.03 for seed 0. At 9e9e329c they gave 0.983 to 1.002. |
