@@ -1,4 +1,6 @@
-# 97,100 fresh seeds on 1907ffe
+# Runs of fresh seeds
+
+## 97,100 on 1907ffe
 
 We aimed for 100,000, and ran out of time. Of every 50, about 21 were plain, 21 had `--scheme powers`, four `--stacked`, three `--cells 3`, and one both of those. About half were from 10^12 on, where the metadata store is lost or rolled back.
 
@@ -24,3 +26,14 @@ Of every 20 seeds, six were plain, six had `--scheme powers`, three `--stacked`,
 |---|---|---|
 | 8882c53f, with 393cc172 and e580f572 | 4,000 from 640000000 | 1000640001934 (`--stacked --cells 3`) was 22 s late, as [three cells took turns at a lone worker](bugs/late-seeds.md#still-open). |
 | b4f68905 | the next 1,750 | none |
+
+## 100,000 on 6ca3ce1
+
+The mix was that of the first run, and time ran out again. These failed, and we did not trace them.
+
+| seed | options | what happened |
+|---:|---|---|
+| 1000877458627 | `--stacked --cells 3` | It ended 38 s too late, though every promise held. |
+| 1000647699872 |  | It ended 58 s too late, though every promise held. |
+| 1000647745378 | `--stacked` | It ended 15 s too late, though every promise held. |
+| 1000647871182 | `--stacked --cells 3` | It ended 35 s too late, though every promise held. |
