@@ -426,7 +426,7 @@ Findings 1 and 5 were each traced in one seed. Finding 2 was inferred from the l
 | # | finding | weight | what became of it |
 |---|---|---|---|
 | 1 | **A liar escaped, and was paid for its lie.** A convict who had lied only at the opening had answered the earlier steps of the liar's chunk. That chunk's trial was then dropped as needless. | medium | Fixed in d811708: it gets a second look. |
-| 2 | A liar still escapes if another chunk takes the [one second look in 32](../docs/service.md#blame), or if its chunk's key is damaged. Its lie is paid as `redone` if the audit draws a true answer of its. | low | The first is [fixed](bugs/liar-hides-behind-a-convict.md). The damaged key is a [known issue](../docs/known-issues.md). |
+| 2 | A liar still escapes if another chunk takes the [one second look in 32](../docs/service.md#blame), or if its chunk's key is damaged. Its lie is paid as `redone` if the audit draws a true answer of its. | low | The first is [fixed](bugs/liar-hides-behind-a-convict.md). The damaged key is a [known issue](../README.md#known-issues). |
 | 3 | **At six jobs a second the archive falls behind,** and receipts wait for every batch. After 13 minutes of load, one deployment had 4,737 receipts in etcd and 172 in the archive. | low | [Fixed](soak.md#an-archive-that-fell-behind). |
 | 4 | A page of receipts ends before one that cannot be read just then. The simulator's market takes that page for the whole feed, and the checker calls it stale. | the test's | Fixed: the simulated market reads on to an empty page, as the real client does. In both seeds a read of the archive had timed out. |
 | 5 | A simulated tenant repeats `submit` before the first answer comes, and is told that the upload is gone. If that happens every time, it never hears that its job failed, and sends it for ever. | the test's | Fixed: once the faults are over, it heeds an acknowledgement that comes late. |
@@ -520,7 +520,7 @@ Those repairs were steps on the way to 1d2e3f7, which has them all. The steps ar
 | what | the worst findings | what became of them |
 |---|---|---|
 | The marks | `restore` took a rehearsal's records over production's, and exited with 0. An upgrade during a provisional restore deleted witnesses. A rollback at another S3 address went unseen. `backup` upgraded old stores in silence. | Fixed. |
-| | A record that format 6 had lost stops the upgrade. Each backup names a loss again after it was accepted. | See the [known issues](../docs/known-issues.md). |
+| | A record that format 6 had lost stops the upgrade. Each backup names a loss again after it was accepted. | See the [known issues](../README.md#known-issues). |
 | `etcd-member` | A disk of an earlier cluster won an election after a power cut, and committed writes were lost. A damaged database crashed its member at every start. | Fixed. A second review found that a tenant's text in etcd's log could mislead that repair: see [the journal](bugs/etcd-discards-a-sound-disk.md). |
 | Setups, the relay and the client | A doctored PST setup had the true one's id. A relay with a full queue missed a restore. Over HTTP/2 the client never left a silent connection. | Fixed. |
 | Tenants' limits | One tenant still held the slicer, and key generation. Lookups took more than the stated memory. A second tenant's ids changed in the upgrade. | Fixed. |
@@ -563,7 +563,7 @@ Further testers then read each set of fixes and attacked it. Each bug's page in 
 | The fixes to blame | 3 | A liar with a damaged key went free if the leader restarted. |
 | The fixes to those finds, in two turns | 8 | A restore could publish a cancelled job over a published batch, in two ways. |
 
-What is not fixed is in the [known issues](../docs/known-issues.md). Two changed checks were found looser than before: the soak's rule was put back, and the lab's checker was tightened.
+What is not fixed is in the [known issues](../README.md#known-issues). Two changed checks were found looser than before: the soak's rule was put back, and the lab's checker was tightened.
 
 These held:
 
