@@ -1,7 +1,7 @@
-//! Taking over from format 7.
+//! Taking over from formats 7 and 8.
 //!
-//! Its records, marks and archive are read as they are, so the first commit of a term is the whole
-//! upgrade. From then on the version that wrote format 7 refuses the stores.
+//! Their records, marks and archive are read as they are, so the first commit of a term is the whole
+//! upgrade. From then on the version that wrote them refuses the stores.
 
 use super::envelope::Envelope;
 use super::marks::{self, Marks};
@@ -23,14 +23,21 @@ impl Snapshot {
         let raw = Self { stored: term.scan("").await?.into_iter().collect() };
         match raw.format() {
             format6::FORMAT => Self::if_format_6(term).await,
-            FORMAT => Ok(Some(Self { stored: mended(&raw.stored, blobs, worth).await? })),
+            format @ FORMAT..crate::FORMAT => {
+                Ok(Some(Self { stored: mended(&raw.stored, blobs, worth, format).await? }))
+            }
             _ => Ok(None),
         }
     }
 }
 
-/// What a leader of format 7 would make of these stores. It refuses those that such a leader would.
-async fn mended(stored: &Pairs, blobs: &Blobs, worth: WorthOf) -> Result<Pairs, Error> {
+/// What a leader of their format would make of these stores. It refuses those that such a leader would.
+async fn mended(
+    stored: &Pairs,
+    blobs: &Blobs,
+    worth: WorthOf,
+    version: u8,
+) -> Result<Pairs, Error> {
     let (deployment, head, check) = find_head(stored, 0)?;
     let (marks, found) = (Marks::new(blobs.clone(), deployment), marks::list(blobs, 0).await?);
     let (mut records, _) =
@@ -40,7 +47,7 @@ async fn mended(stored: &Pairs, blobs: &Blobs, worth: WorthOf) -> Result<Pairs, 
         records.insert(key, head);
     }
     let both = records.iter().flat_map(|(key, value)| {
-        let envelope = Envelope { version: FORMAT, deployment, value };
+        let envelope = Envelope { version, deployment, value };
         [key.clone(), copy_of(key)].map(|key| (key.clone(), envelope.seal(&key)))
     });
     Ok(both.collect())
