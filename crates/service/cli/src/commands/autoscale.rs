@@ -1,7 +1,6 @@
-use std::fs::{self, File};
+use std::fs::{self, File, TryLockError};
 use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
-use std::process::Stdio;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -12,12 +11,18 @@ use shardproof_capacity::Bounds;
 use shardproof_protocol::Address;
 use shardproof_protocol::api::Drain;
 use tokio::process::Command;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::autoscaler::{Machines, Provider, follow};
 use crate::output::{Outcome, Output};
 use crate::service::Service;
 use crate::signals::stopped;
+
+/// In a machine's folder. It is locked while a command runs, and names that command's process group.
+const COMMAND_FILE: &str = "command.pid";
+/// Runs the command `$0`, with that file as its own input. So this shell holds the lock even if the
+/// autoscaler dies, and nothing that the command leaves running inherits it.
+const KEEPER: &str = r#"echo $$ >&0; sh -c "$0" </dev/null; exit $?"#;
 
 /// Start and stop workers' machines as demand changes. Needs an operator's or a market's token.
 ///
@@ -84,16 +89,39 @@ impl Provider for Commands {
 }
 
 impl Commands {
+    /// Locks a machine's [`COMMAND_FILE`]. An earlier autoscaler's command may still hold it, and gets
+    /// the rest of its time: a stop that overtook a start would leave the machine rented.
+    async fn await_turn(&self, path: &Path) -> Result<File> {
+        let file = File::options().create(true).append(true).open(path)?;
+        let age = file.metadata()?.modified()?.elapsed().unwrap_or_default();
+        let due = Instant::now() + self.timeout.saturating_sub(age);
+        loop {
+            match file.try_lock() {
+                Err(TryLockError::WouldBlock) => {}
+                locked => break locked?,
+            }
+            if Instant::now() >= due {
+                let group = fs::read_to_string(path)?.trim().parse().ok().and_then(Pid::from_raw);
+                kill_process_group(group.context("an earlier command still runs")?, Signal::KILL)
+                    .context("cannot end an earlier command")?;
+            }
+            sleep(Duration::from_millis(100)).await;
+        }
+        file.set_len(0)?;
+        Ok(file)
+    }
+
     /// In a process group of its own, so that a Ctrl-C for us leaves no machine half started.
     async fn run(&self, command: &str, worker: Address, folder: &Path, log: &Path) -> Result<()> {
+        let turn = self.await_turn(&folder.join(COMMAND_FILE)).await?;
         let output = File::create(log)?;
         let mut shell = Command::new("sh")
-            .args(["-c", command])
+            .args(["-c", KEEPER, command])
             .env("WORKER_ADDRESS", worker.to_string())
             .env("WORKER_DIR", folder)
             .env_remove("SHARDPROOF_TOKEN")
             .process_group(0)
-            .stdin(Stdio::null())
+            .stdin(turn)
             .stdout(output.try_clone()?)
             .stderr(output)
             .spawn()

@@ -17,6 +17,7 @@ use crate::metrics::sample;
 use crate::rig::until;
 
 const START: &str = r#"cd "$HERE"; echo "$SHARDPROOF_TOKEN" >> tried
+    while [ -e no-answers ]; do sleep 0.1; done
     [ -e no-starts ] && { echo "no machines today"; exit 1; }
     touch rented/$WORKER_ADDRESS"#;
 const STOP: &str = r#"cd "$HERE"; [ -e no-stops ] && exit 1; rm -f rented/$WORKER_ADDRESS"#;
@@ -116,6 +117,22 @@ async fn a_fleet_follows_two_cells_through_a_failing_provider_and_a_restart() {
     provider.fails("stops", false);
     until("the fleet to be wound up", async || provider.tend() == 0).await;
     assert!(fs::read_to_string(service.folder.path("tried")).unwrap().trim().is_empty());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_start_of_an_earlier_autoscaler_outlives_its_machines_stop() {
+    let service = Service::start_with(1, 0, |_| {}).await;
+    let provider = Provider { service: &service, workers: Mutex::default() };
+    fs::create_dir(service.folder.path("rented")).unwrap();
+    provider.fails("answers", true);
+    let earlier = provider.autoscaler("--min-machines 1 --max-machines 1");
+    until("a start", async || service.folder.path("tried").exists()).await;
+    earlier.kill();
+    let _later = provider.autoscaler("--max-machines 0 --timeout 3");
+    until("the record to be empty", async || provider.listed("autoscale/running").is_empty()).await;
+    provider.fails("answers", false);
+    tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+    assert_eq!(provider.listed("rented"), BTreeSet::new());
 }
 
 async fn idle(operator: &Client, workers: [Address; 2], seconds: u32) -> BTreeSet<Address> {
