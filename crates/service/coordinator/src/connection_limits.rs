@@ -79,6 +79,11 @@ impl<Member: Ord> Limiter<Member> {
         Pass { limiter: Self(self.0.clone()), number, network, member: OnceLock::new(), evicted }
     }
 
+    /// How many are logged in.
+    pub fn members(&self) -> usize {
+        self.inside().members.len()
+    }
+
     fn inside(&self) -> MutexGuard<'_, Inside<Member>> {
         self.0.lock().expect("nothing panics while it holds the lock")
     }

@@ -1,18 +1,19 @@
 //! A leader that reaches the metadata store keeps its term, though it may reach nothing else.
-//! So it watches itself, and makes way for a coordinator that is better connected.
+//! So it watches itself, and makes way for a coordinator that is better connected. Where only a
+//! comparison with the standbys can tell that, [`crate::relief`] decides.
 
 use std::sync::Mutex;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use shardproof_store::{Blobs, Error, Metadata};
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Leader;
 
 /// Well beyond what a store under load, or with a frozen member, takes to answer.
-const PATIENCE: Duration = Duration::from_secs(8);
+pub(crate) const PATIENCE: Duration = Duration::from_secs(8);
 const PERIOD: Duration = Duration::from_millis(500);
 /// Longer than a standby takes from one objection to the next.
 const HEARING: Duration = Duration::from_secs(4);
@@ -32,6 +33,11 @@ pub struct Vitals {
     pub blob_trouble: watch::Sender<Option<Error>>,
     /// Its cell has jobs and no worker, though other cells have some to spare.
     pub(crate) is_shunned: AtomicBool,
+    /// A bit for each cell whose notices this coordinator has been unable to read for a while.
+    pub(crate) unread_cells: AtomicU64,
+    /// The leader cannot serve, and this standby would do no better.
+    pub(crate) is_no_relief: AtomicBool,
+    relieved: Notify,
     made_way: Mutex<Vec<Instant>>,
 }
 
@@ -42,6 +48,18 @@ impl Vitals {
             .expect("no holder panics")
             .last()
             .is_some_and(|at| at.elapsed() < MODESTY)
+    }
+
+    /// Ends the term, since a standby can do what this leader cannot.
+    pub(crate) fn make_way(&self) {
+        self.note_making_way();
+        self.relieved.notify_waiters();
+    }
+
+    fn note_making_way(&self) {
+        let mut made_way = self.made_way.lock().expect("no holder panics");
+        made_way.retain(|at| at.elapsed() < MEMORY);
+        made_way.push(Instant::now());
     }
 
     /// Returns once `holds` has held for long enough. A successor may be no better off, so
@@ -55,8 +73,7 @@ impl Vitals {
                 since = Instant::now();
             }
         }
-        made_way().retain(|at| at.elapsed() < MEMORY);
-        made_way().push(Instant::now());
+        self.note_making_way();
     }
 }
 
@@ -97,6 +114,7 @@ pub async fn watch(leader: Leader, metadata: &dyn Metadata, vitals: &Vitals) -> 
     tokio::select! {
         biased;
         why = stranded(leader, vitals) => why,
+        () = vitals.relieved.notified() => "a standby has the CPU, the workers or the other cells' bans that it lacks",
         () = vitals.endure(is_unreachable) => "tenants reach a standby, and neither reaches this coordinator",
         () = vitals.endure(is_full) => "its disk is full",
         () = vitals.endure(is_shunned) => "jobs are waiting, and no worker of the other cells can come",

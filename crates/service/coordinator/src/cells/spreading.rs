@@ -5,6 +5,7 @@
 //! of coordinators, so a new one only has to start.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -44,8 +45,9 @@ impl Cells {
             // A coordinator that leads nothing is known to nobody, and may always be there.
             let rank = (lighter + usize::from(!led.is_empty())) as u32;
             for node in &nodes {
-                let has_made_way = nodes.len() > 1 && node.has_made_way();
-                node.metadata.defer(deference(rank, has_made_way, !node.could_lead_at_once()));
+                let is_unfit = nodes.len() > 1 && node.has_made_way()
+                    || node.vitals.is_no_relief.load(Relaxed);
+                node.metadata.defer(deference(rank, is_unfit, !node.could_lead_at_once()));
             }
             if nodes.len() == 1 || periods % PERIODS_A_BID != 0 {
                 continue;
@@ -56,7 +58,7 @@ impl Cells {
                 && let Some(node) = heaviest.into_iter().rfind(|node| node.could_lead_at_once())
             {
                 let bid: Bid = (led.len() as u32, periods);
-                drop(timeout(4 * PERIOD, node.metadata.bid(encode(&bid))).await);
+                drop(timeout(4 * PERIOD, node.metadata.bid(BID, encode(&bid))).await);
             }
             take_a_bid(&led, &mut bids).await;
         }
@@ -65,9 +67,9 @@ impl Cells {
 
 /// How much longer a candidate waits. One that has just started leads no cell, but it `is_cold`: its
 /// term would begin with a hearing, in which the cell serves nobody for three more seconds.
-fn deference(rank: u32, has_made_way: bool, is_cold: bool) -> Duration {
+fn deference(rank: u32, is_unfit: bool, is_cold: bool) -> Duration {
     let rank = rank.min(MOST_DEFERENCES) + if is_cold { MOST_DEFERENCES } else { 0 };
-    DEFERENCE * if has_made_way { rank.max(MOST_DEFERENCES) + 1 } else { rank }
+    DEFERENCE * if is_unfit { rank.max(MOST_DEFERENCES) + 1 } else { rank }
 }
 
 /// Hands over one of the cells that are `led` here, if it has a fair bid that is not among those `known`.

@@ -12,9 +12,11 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 
 use super::{Counter, Gateway, GatewayConfig, Reports, Shared, Term};
-use crate::{Cells, Leader, Node, Session, ledger::Revoked, payroll::Payroll};
+use crate::{Cells, Leader, Node, Session, ledger::Revoked, payroll::Payroll, relief};
 
 const POLL: Duration = Duration::from_millis(10);
+
+type Announce = watch::Sender<Option<(u64, Arc<dyn Term>)>>;
 
 /// Serves workers until `shutdown`. While this coordinator does not lead their cell, they wait.
 pub async fn serve(
@@ -49,11 +51,17 @@ pub async fn serve(
     }
 }
 
-async fn follow(
+/// Does the gateway's part in one cell.
+async fn follow(shared: &Shared, cells: &Cells, node: &Node, announce: Announce) -> Infallible {
+    let relief = relief::take_part(node, || shared.limiter.members());
+    futures::future::join(announce_terms(shared, cells, node, announce), relief).await.0
+}
+
+async fn announce_terms(
     shared: &Shared,
     cells: &Cells,
     node: &Node,
-    announce: watch::Sender<Option<(u64, Arc<dyn Term>)>>,
+    announce: Announce,
 ) -> Infallible {
     let hearing = shared.counters.borrow()[node.cell() as usize].hearing.clone();
     // A worker's first home depends on the number of cells, so all must have their counters.

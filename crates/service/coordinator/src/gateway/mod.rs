@@ -85,11 +85,11 @@ pub type Terms = watch::Receiver<Option<(u64, Arc<dyn Term>)>>;
 /// The server that workers dial.
 pub struct Gateway {
     listener: TcpListener,
-    limiter: Limiter<Address>,
     shared: Arc<Shared>,
 }
 
 struct Shared {
+    limiter: Limiter<Address>,
     tls: TlsAcceptor,
     admission: Admission,
     budget: Arc<Budget>,
@@ -133,19 +133,19 @@ impl Gateway {
         terms: Terms,
     ) -> anyhow::Result<Self> {
         let shared = Arc::new(Shared {
+            limiter: Limiter::new(Limits {
+                strangers: config.max_strangers,
+                members: config.max_workers,
+                each_member: CONNECTIONS_PER_WORKER,
+            }),
             admission: config.admission()?,
             tls: config.acceptor()?,
             budget: Arc::new(Budget::new(config.max_workers)),
             counters: watch::Sender::new(vec![Counter::new(blobs, key_blobs, group_secret, terms)]),
         });
-        let limiter = Limiter::new(Limits {
-            strangers: config.max_strangers,
-            members: config.max_workers,
-            each_member: CONNECTIONS_PER_WORKER,
-        });
         let listener = sockets::listen(config.gateway)
             .with_context(|| format!("cannot listen for workers on {}", config.gateway))?;
-        Ok(Self { listener, limiter, shared })
+        Ok(Self { listener, shared })
     }
 
     /// Where it listens.
@@ -160,7 +160,8 @@ impl Gateway {
         let accept = async {
             // Or the first workers would fetch their keys through us.
             blobs.first_rations().await;
-            sockets::accept(self.listener, &self.limiter, &mut JoinSet::new(), converse).await
+            sockets::accept(self.listener, &self.shared.limiter, &mut JoinSet::new(), converse)
+                .await
         };
         futures::future::join(accept, blobs.find_rations()).await.0
     }

@@ -17,7 +17,7 @@ pub(crate) use etcd::Etcd;
 
 pub use shardproof_writes::{STORE_COMMIT_BYTES, STORE_WRITES, Write};
 
-/// The one notice that a standby writes.
+/// The notice by which a standby with fewer cells asks for this one.
 pub const BID: &str = "bid";
 /// The notice that names the latest history in which cell 0 has found all cells. No later leader
 /// posts it again, so even an embedded store keeps it on its disk.
@@ -58,8 +58,8 @@ pub trait Metadata: Send + Sync {
         Ok(Vec::new())
     }
 
-    /// A standby's offer to lead, which the leader reads as the notice [`BID`].
-    async fn bid(&self, _offer: Vec<u8>) -> Result<(), Error> {
+    /// A standby's offer to lead, which the leader reads as the notice of that name.
+    async fn bid(&self, _name: &str, _offer: Vec<u8>) -> Result<(), Error> {
         Ok(())
     }
 

@@ -17,7 +17,7 @@ use async_trait::async_trait;
 use tokio::sync::watch;
 use tokio::time::sleep;
 
-use super::{BID, Metadata, Term};
+use super::{Metadata, Term};
 use crate::{Error, StoreConfig};
 use client::Client;
 use term::{EtcdTerm, Revision};
@@ -180,8 +180,8 @@ impl Metadata for Etcd {
         Ok(seen.found(0).map(|notice| notice.value.clone()).unwrap_or_default())
     }
 
-    async fn bid(&self, offer: Vec<u8>) -> Result<(), Error> {
-        let then = vec![Op::put(&self.keys.notice(BID), offer)];
+    async fn bid(&self, name: &str, offer: Vec<u8>) -> Result<(), Error> {
+        let then = vec![Op::put(&self.keys.notice(name), offer)];
         self.client.txn(Txn { then, ..Txn::default() }).await.map(drop)
     }
 

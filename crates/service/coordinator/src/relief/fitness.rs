@@ -1,0 +1,41 @@
+//! What a coordinator could do for a cell, and when a standby is better than the leader.
+
+use serde::{Deserialize, Serialize};
+
+use super::cpu::Cpu;
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Fitness {
+    /// A bit for each cell whose notices, and so whose bans, it cannot read.
+    pub unread_cells: u64,
+    /// How many are logged in at its gateway. Each worker logs in at every coordinator.
+    pub workers: usize,
+    pub cpu: Cpu,
+}
+
+/// The fitness of a leader, with what it lacks.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Plight {
+    pub fitness: Fitness,
+    /// Jobs wait, and no worker of the cell answers. Otherwise no count of logins unseats a leader.
+    pub lacks_workers: bool,
+}
+
+impl Plight {
+    pub fn cannot_serve(&self) -> bool {
+        self.fitness.unread_cells != 0 || self.lacks_workers || self.fitness.cpu.is_starved()
+    }
+}
+
+impl Fitness {
+    /// Whether it can do something that the leader cannot, and all that the leader can. A lack of
+    /// CPU only slows a cell, so that is no bar to relieving a leader that stands still.
+    pub fn relieves(&self, Plight { fitness: leader, lacks_workers }: &Plight) -> bool {
+        let is_no_worse =
+            self.unread_cells & !leader.unread_cells == 0 && 2 * self.workers >= leader.workers;
+        is_no_worse
+            && (self.unread_cells != leader.unread_cells
+                || *lacks_workers && self.workers > 2 * leader.workers
+                || self.cpu.relieves(&leader.cpu))
+    }
+}
