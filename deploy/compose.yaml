@@ -30,6 +30,7 @@ services:
     environment:
       SHARDPROOF_DIR: /var/lib/shardproof
       SHARDPROOF_API: 0.0.0.0:7400
+      SHARDPROOF_ALLOW_PLAIN_HTTP: "true" # port 7400 is published on loopback only
       SHARDPROOF_GATEWAY: 0.0.0.0:7401
       SHARDPROOF_ADVERTISE: http://localhost:7400
       SHARDPROOF_CELLS: ${CELLS:-1}

@@ -1,15 +1,17 @@
-# A revoked token went on reading and writing
+# `token revoke` said "revoked", and the token worked on
 
-**How it showed.** Forty seconds after its revocation, a token's stream of events showed later jobs, and its upload took a batch for another statement.
+**Found by** a reading of the manual. An independent test then showed it.
 
-**Found by.** An independent review of 5b42e6e.
+**How it showed.** The coordinator read its tenants file through a hard link, as through a container's mount, and `sed -i` had replaced the file. The token submitted a batch 8 s after its revocation. So did one that was removed by hand, in an edit with a mistake elsewhere.
 
-**Cause.** A token was checked once, when a call began, and a call can be kept open for ever.
+**Cause.** The command only wrote a file. A coordinator kept every old token if the new file was invalid.
 
-**Fix.** A connection is closed as soon as the token of its latest call leaves the tenants file. That ends its body, its answer and its stream, on a standby that forwards too. Key generation for that token stops as well.
+**Fix.** The command asks each coordinator of `--url` whether it accepts that hash, and fails unless all refuse it within 10 s. With no URL it says only that it has changed the file. Comparing the file's digest would fail for copies that differ in a comment.
 
-**Test.** `a_revoked_token_neither_reads_on_nor_writes_on`, in the API tests.
+An invalid file now still revokes the tokens that it no longer names. Refusing all tokens would make each typing mistake an outage.
 
-**Cost.** A call that is open when its token is replaced breaks, and must be repeated with the new one.
+**Cost.** With `SHARDPROOF_URL` set, the command fails until the file has reached every coordinator, and while one is down. A file that is cut short locks out the tokens that it lost, until it is mended.
 
-A URL that was granted for a pack was [a bug of its own](granted-url-overwrites-a-pack.md).
+**What is left.** No command can reach a file that a mount has cut off. Without a URL, nothing shows that.
+
+**Tests.** `a_token_is_called_revoked_only_once_the_coordinators_refuse_it` and `a_mistake_elsewhere_in_the_file_keeps_no_token_alive`, in `cli/tests/operator/credentials.rs`.

@@ -20,6 +20,15 @@ impl<T: Send + Sync + 'static> Reloading<T> {
         paths: [&Path; N],
         parse: impl Fn(&[Vec<u8>; N]) -> Result<T> + Send + 'static,
     ) -> Result<Self> {
+        Self::salvaging(paths, parse, |_, _| None)
+    }
+
+    /// The same, but `salvage` may make a new value of the last one and of files that are not sound.
+    pub fn salvaging<const N: usize>(
+        paths: [&Path; N],
+        parse: impl Fn(&[Vec<u8>; N]) -> Result<T> + Send + 'static,
+        salvage: impl Fn(&T, &[Vec<u8>; N]) -> Option<T> + Send + 'static,
+    ) -> Result<Self> {
         let paths = paths.map(Path::to_owned);
         let names = paths.each_ref().map(|path| path.display().to_string()).join(" with ");
         let mut seen = read(&paths)?;
@@ -42,7 +51,13 @@ impl<T: Send + Sync + 'static> Reloading<T> {
                         latest.send_replace(Arc::new(value));
                         tracing::info!("reloaded {names}");
                     }
-                    Err(error) => tracing::error!("cannot reload {names}; no change: {error:#}"),
+                    Err(error) => {
+                        let last = latest.borrow().clone();
+                        if let Some(value) = salvage(&last, &seen) {
+                            latest.send_replace(Arc::new(value));
+                        }
+                        tracing::error!("cannot reload {names}: {error:#}");
+                    }
                 }
             }
         });

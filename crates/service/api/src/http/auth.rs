@@ -1,10 +1,11 @@
 //! Bearer tokens. A handler says who may call it by the extractor that it takes.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::{iter::repeat, path::Path, sync::Arc, sync::atomic::Ordering, time::Duration};
 
-use axum::extract::{FromRequestParts, Query};
+use axum::extract::{self, FromRequestParts, Query, State};
 use axum::http::{HeaderMap, header::AUTHORIZATION, request::Parts};
+use axum::{Json, Router, routing::get};
 use serde::Deserialize;
 use shardproof_circuit::Digest;
 use shardproof_coordinator::connection_limits::Pass;
@@ -35,14 +36,40 @@ struct Listed {
     shares: Shares,
 }
 
+impl Listed {
+    /// A mistake elsewhere in the file must not keep alive a token that was taken out, or commented
+    /// out. A file that names no token at all is no edit of the last one, and changes nothing.
+    fn still_in(&self, unsound: &str) -> Option<Self> {
+        let pieces = unsound.lines().flat_map(|line| {
+            let pieces = line.split(['"', '\'']).zip([false, true].into_iter().cycle());
+            pieces.take_while(|(piece, is_quoted)| *is_quoted || !piece.contains('#'))
+        });
+        let named: HashSet<_> =
+            pieces.flat_map(|(piece, _)| [piece.to_lowercase(), Tokens::hash(piece)]).collect();
+        let mut callers = self.callers.clone();
+        callers.retain(|hash, _| named.contains(hash));
+        (!callers.is_empty()).then(|| Self { callers, shares: self.shares.clone() })
+    }
+}
+
+/// Whether this very coordinator accepts the token with a hash. It needs no token: a hash opens
+/// nothing, and whoever has the token learns as much from any call.
+pub(super) fn routes() -> Router<Api> {
+    let accepts = async |State(api): State<Api>, extract::Path(hash): extract::Path<String>| {
+        Json(api.holders.0.get().callers.contains_key(&hash))
+    };
+    Router::new().route("/accepts/{hash}", get(accepts))
+}
+
 /// As [`Tokens::shares`] gives them.
 pub(super) type Shares = BTreeMap<String, (f64, Option<Duration>)>;
 
 impl Holders {
     /// Reads the tenants file, and again whenever it changes.
     pub fn read(path: &Path) -> anyhow::Result<Self> {
-        Reloading::start([path], |[bytes]| Self::parse(&encoding_rs::UTF_8.decode(bytes).0))
-            .map(Self)
+        let text = |[bytes]: &[Vec<u8>; 1]| encoding_rs::UTF_8.decode(bytes).0.into_owned();
+        let parse = move |file: &_| Self::parse(&text(file));
+        Reloading::salvaging([path], parse, move |last, file| last.still_in(&text(file))).map(Self)
     }
 
     fn parse(text: &str) -> anyhow::Result<Listed> {

@@ -4,21 +4,23 @@
 //! That takes no election, so a tenant's word is enough. Only if the standby cannot reach the
 //! leader either does it object, and the leader may then [make way](shardproof_coordinator::step_down).
 
-use std::{convert::Infallible, path::Path, time::Duration};
+use std::{convert::Infallible, sync::Arc, time::Duration};
 
-use axum::body::Body;
+use axum::body::{Body, HttpBody};
 use axum::extract::{Request, State};
-use axum::http::header;
+use axum::http::{HeaderValue, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
-use reqwest::{Certificate, Url, redirect};
+use futures::{FutureExt, StreamExt, stream};
+use reqwest::Url;
+use rustix::io::Errno;
 use shardproof_coordinator::Node;
 use shardproof_protocol::api::{ApiError, ErrorCode, FORWARD};
 use tokio::net::TcpStream;
 use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 
-use super::{Api, error::Refused};
+use super::{Api, auth::Caller, error::Refused, pools::Pools};
 
 /// Counts how often a call has been forwarded.
 const HOPS: &str = "shardproof-hops";
@@ -29,7 +31,7 @@ const SILENCE: Duration = Duration::from_secs(2);
 
 pub struct Forwarder {
     node: Node,
-    http: reqwest::Client,
+    pools: Arc<Pools>,
     called: Notify,
     /// Fires when the leader has failed a probe. Each call in hand is a receiver.
     silence: watch::Sender<()>,
@@ -47,48 +49,57 @@ pub async fn if_asked(State(api): State<Api>, mut call: Request, next: Next) -> 
     let Some(leader) = api.node.followed().filter(|_| asked) else { return next.run(call).await };
     let (parts, body) = call.into_parts();
     match api.holders.admit(&parts) {
-        Ok(_) => api.forwarder.carry(&leader, Request::from_parts(parts, body)).await,
+        Ok(caller) => api.forwarder.carry(&leader, caller, Request::from_parts(parts, body)).await,
         Err(refused) => refused.into_response(),
     }
 }
 
-/// What a standby forwards with, trusting only this authority.
-pub fn forwarding_client(authority: Option<&Path>) -> anyhow::Result<reqwest::Client> {
-    let pem = authority.map(std::fs::read).transpose()?.unwrap_or_default();
-    Ok(reqwest::Client::builder()
-        .tls_certs_only(Certificate::from_pem_bundle(&pem)?)
-        .redirect(redirect::Policy::none())
-        .no_proxy()
-        // The leader counts a connection against one caller, so callers must not share any.
-        .pool_max_idle_per_host(0)
-        .build()?)
-}
-
 impl Forwarder {
-    pub fn new(node: Node, http: reqwest::Client) -> Self {
-        Self { node, http, called: Notify::new(), silence: watch::Sender::new(()) }
+    pub fn new(node: Node, pools: Arc<Pools>) -> Self {
+        Self { node, pools, called: Notify::new(), silence: watch::Sender::new(()) }
     }
 
-    async fn carry(&self, leader: &str, call: Request) -> Response {
-        let mut silence = self.silence.subscribe();
+    async fn carry(&self, leader: &str, caller: Caller, call: Request) -> Response {
+        let lost = self.lost(leader.to_owned()).shared();
         self.called.notify_one();
-        let (mut parts, body) = call.into_parts();
-        parts.headers.remove(header::HOST);
-        let path = parts.uri.path_and_query().map_or("", |path| path.as_str());
-        let call = self.http.request(parts.method, at(leader, path.trim_start_matches('/')));
-        // The leader gives an export a length only if HTTP/1.0 asks for it.
-        let call = call.version(parts.version);
-        let body = reqwest::Body::wrap_stream(body.into_data_stream());
         let why = tokio::select! {
-            answer = call.headers(parts.headers).body(body).send() => match answer {
-                Ok(answer) => return axum::http::Response::from(answer).map(Body::new),
+            answer = self.send(leader, caller, call) => match answer {
+                Ok(answer) => return answer.map(|body| unless_stalled(body, lost)),
                 Err(error) => format!("{:#}", anyhow::Error::from(error.without_url())),
             },
-            _ = silence.changed() => "it does not answer".into(),
-            () = self.node.moved_on(leader) => "it no longer leads".into(),
+            why = lost.clone() => why.into(),
         };
         let message = format!("cannot forward the call to the leader at {leader}: {why}");
         Refused(ApiError::new(ErrorCode::Unavailable, message).retry_after(100)).into_response()
+    }
+
+    async fn send(&self, leader: &str, caller: Caller, call: Request) -> reqwest::Result<Response> {
+        let (mut parts, body) = call.into_parts();
+        parts.headers.remove(header::HOST);
+        // Whether the caller keeps its connection says nothing about ours.
+        parts.headers.insert(header::CONNECTION, HeaderValue::from_static("keep-alive"));
+        let path = parts.uri.path_and_query().map_or("", |path| path.as_str());
+        let url = at(leader, path.trim_start_matches('/'));
+        let call = self.pools.of(caller, parts.version)?.request(parts.method, url);
+        // The leader gives an export a length only if HTTP/1.0 asks for it.
+        let mut call = call.version(parts.version).headers(parts.headers);
+        if !body.is_end_stream() {
+            call = call.body(reqwest::Body::wrap_stream(body.into_data_stream()));
+        }
+        let mut answer = axum::http::Response::from(call.send().await?);
+        answer.headers_mut().remove(header::CONNECTION);
+        Ok(answer.map(Body::new))
+    }
+
+    /// Returns why `leader` should no longer be waited for. It is probed until then.
+    fn lost(&self, leader: String) -> impl Future<Output = &'static str> + use<> {
+        let (node, mut silence) = (self.node.clone(), self.silence.subscribe());
+        async move {
+            tokio::select! {
+                _ = silence.changed() => "it does not answer",
+                () = node.moved_on(&leader) => "it no longer leads",
+            }
+        }
     }
 
     /// Probes the leader while calls are forwarded. A call's own failure may be its caller's doing.
@@ -109,13 +120,40 @@ impl Forwarder {
         }
     }
 
-    /// A certificate that we do not trust, or a wrong setting, is no reason for an election.
+    /// A certificate that we do not trust, a wrong setting, or our own lack of sockets is no reason
+    /// for an election.
     async fn reaches(&self, leader: &str) -> bool {
         let Ok(url) = Url::parse(&at(leader, "healthz")) else { return true };
         let (host, port) = (url.host_str().unwrap_or_default(), url.port_or_known_default());
         let address = format!("{host}:{}", port.unwrap_or_default());
-        self.http.get(url).send().await.is_ok() || TcpStream::connect(address).await.is_ok()
+        let is_our_lack = |error| {
+            matches!(
+                Errno::from_io_error(&error),
+                Some(Errno::ADDRNOTAVAIL | Errno::MFILE | Errno::NFILE)
+            )
+        };
+        // Only an answer that is read to its end leaves its connection for the next probe.
+        async { self.pools.probes.get(url).send().await?.bytes().await }.await.is_ok()
+            || TcpStream::connect(address).await.err().is_none_or(is_our_lack)
     }
+}
+
+/// Breaks an answer off if it stands still once its leader is `lost`. A former leader that lives
+/// may finish a download.
+fn unless_stalled(
+    body: Body,
+    lost: impl Future<Output = &'static str> + Clone + Send + 'static,
+) -> Body {
+    Body::from_stream(stream::try_unfold(body.into_data_stream(), move |mut pieces| {
+        let stalled = lost.clone().then(|why| sleep(SILENCE).map(move |()| why));
+        async move {
+            tokio::select! {
+                biased;
+                piece = pieces.next() => Ok(piece.transpose()?.map(|piece| (piece, pieces))),
+                why = stalled => Err(axum::Error::new(why)),
+            }
+        }
+    }))
 }
 
 /// The slash between them keeps a hostile path from naming another host.

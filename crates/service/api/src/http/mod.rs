@@ -23,6 +23,7 @@ mod openapi;
 mod pacing;
 mod parameters;
 mod poll;
+mod pools;
 mod routing;
 mod spans;
 mod uploads;
@@ -41,7 +42,7 @@ use crate::intake::Intake;
 pub use crate::intake::IntakeConfig;
 pub use auth::Holders;
 use forward::Forwarder;
-pub use forward::forwarding_client;
+pub use pools::Pools;
 use routing::Front;
 
 /// How tenants and the operator reach a coordinator.
@@ -49,17 +50,29 @@ use routing::Front;
 pub struct HttpConfig {
     /// Where it listens.
     pub api: SocketAddr,
-    // It keeps tokens and witnesses secret, at a cost that was not measured. Off for the default
-    // address, which is loopback. Turn it on for any other. No journal entry covers it: see
-    // docs/api.md.
     /// Whether it serves TLS, with the gateway's certificate.
     pub api_tls: bool,
+    /// Whether it may do without TLS beyond the loopback address.
+    pub allow_plain_http: bool,
     /// The authority that it trusts when it forwards a call to the leader.
     pub api_ca: Option<PathBuf>,
     /// The file of tokens.
     pub tenants: PathBuf,
     /// For registration and uploads.
     pub intake: IntakeConfig,
+}
+
+impl HttpConfig {
+    /// Fails if tokens and witnesses would cross a network in the clear, and nobody has asked for that.
+    pub fn check_secrecy(&self) -> anyhow::Result<()> {
+        anyhow::ensure!(
+            self.api_tls || self.allow_plain_http || self.api.ip().to_canonical().is_loopback(),
+            "on {}, tokens and witnesses would travel in the clear. Give --api-tls, or \
+             --allow-plain-http if a proxy or a private network protects them",
+            self.api
+        );
+        Ok(())
+    }
 }
 
 /// What every handler is given. There is one for each cell.
@@ -89,8 +102,8 @@ pub async fn serve(
     let tls = config.api_tls.then_some(tls);
     let node = cells.opened(0).await;
     let intake = Arc::new(Intake::open(node.clone(), config.intake, dir.join("spool"))?);
-    let http = forwarding_client(config.api_ca.as_deref()).context("cannot use --api-ca")?;
-    let forwarder = Arc::new(Forwarder::new(node.clone(), http.clone()));
+    let pools = Arc::new(Pools::trusting(config.api_ca.as_deref()).context("cannot use --api-ca")?);
+    let forwarder = Arc::new(Forwarder::new(node.clone(), pools.clone()));
     let holders = Arc::new(holders);
     let front =
         Arc::new(Front { cells: cells.clone(), holders: holders.clone(), routes: <_>::default() });
@@ -113,7 +126,7 @@ pub async fn serve(
                 Some(Err(panic)) = upkeep.join_next() => return Err(panic.into()),
             };
             let intake = Arc::new(api.intake.beside(node.clone()));
-            let forwarder = Arc::new(Forwarder::new(node.clone(), http.clone()));
+            let forwarder = Arc::new(Forwarder::new(node.clone(), pools.clone()));
             api = Api { node, intake, forwarder, ..api };
         }
     };
@@ -170,6 +183,7 @@ fn router(api: Api) -> Router {
     openapi::finish(routes, api.holders.clone())
         .merge(dashboard::routes())
         .merge(metrics::routes())
+        .merge(auth::routes())
         .layer(middleware::map_response(error::give_a_code))
         .layer(middleware::from_fn_with_state(api.clone(), body::count_answer))
         .layer(middleware::from_fn_with_state(api.clone(), marks::exchange))

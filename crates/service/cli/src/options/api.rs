@@ -11,11 +11,16 @@ pub struct ApiOptions {
     #[arg(long, env = "SHARDPROOF_API", default_value = "127.0.0.1:7400")]
     api: SocketAddr,
     // It keeps tokens and witnesses secret on the network. Its cost was not measured. Off, since
-    // the API listens on loopback by default. Turn it on for any other address, unless a proxy in
-    // front has TLS. No journal entry covers it: see docs/api.md.
+    // the API listens on loopback by default. Turn it on for any other address. See
+    // journal/bugs/plain-http-by-default.md.
     /// Serve the API over TLS, with the certificate that workers are shown
     #[arg(long, env = "SHARDPROOF_API_TLS")]
     api_tls: bool,
+    // It lets a proxy in front do the TLS. Off, since whoever is on the network can then read tokens
+    // and witnesses. See journal/bugs/plain-http-by-default.md.
+    /// Serve the API without TLS on an address other than loopback, as behind a proxy
+    #[arg(long, env = "SHARDPROOF_ALLOW_PLAIN_HTTP")]
+    allow_plain_http: bool,
     /// The authority of the other coordinators' certificates, to forward calls to a leader over TLS
     #[arg(long, env = "SHARDPROOF_API_CA")]
     api_ca: Option<PathBuf>,
@@ -31,6 +36,7 @@ impl From<ApiOptions> for HttpConfig {
         Self {
             api: options.api,
             api_tls: options.api_tls,
+            allow_plain_http: options.allow_plain_http,
             api_ca: options.api_ca,
             tenants: options.tenants,
             intake: options.intake.into(),

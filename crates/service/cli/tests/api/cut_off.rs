@@ -1,15 +1,16 @@
 //! A leader that still reaches etcd, but not all that a job needs.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
 use shardproof_client::{Client, Slicing};
-use shardproof_lab::cluster::{Cluster, ClusterConfig, Cut};
+use shardproof_lab::cluster::{Cluster, ClusterConfig, Coordinator, Cut};
 use shardproof_lab::operator::await_workers;
 use shardproof_protocol::api::FORWARD;
 
 use crate::common::Folder;
-use crate::service::{MIXED, Service, Shape, by, eventually};
+use crate::service::{MIXED, SMALL, Service, Shape, by, eventually};
 
 const GROUP: Shape = Shape { coordinators: 3, cuttable_api: true, ..MIXED };
 /// More than a leader takes to make way.
@@ -100,4 +101,68 @@ async fn no_caller_can_force_an_election() {
     pester("a stranger", 401, None).await;
     pester("bob", 503, Some(&service.alice)).await;
     assert_eq!(epoch(cluster).await, first);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_leader_that_no_worker_has_ever_reached_makes_way() {
+    let service = Service::start(Shape { coordinators: 2, cuttable: true, ..MIXED }).await;
+    let (leader, standby) = pair(&service.cluster).await;
+    standby.from_workers.as_ref().unwrap().cut(Cut::Both);
+    standby.process.restart().unwrap();
+    leader.process.kill();
+    eventually("the standby leads", async || {
+        service.cluster.leader().await.unwrap().api == standby.api
+    })
+    .await;
+    leader.process.restart().unwrap();
+    service.submit(0, 0).await.unwrap();
+    service.proved(0, 0).await;
+}
+
+async fn pair(cluster: &Cluster) -> (&Coordinator, &Coordinator) {
+    let leader = cluster.leader().await.unwrap();
+    (leader, cluster.coordinators.iter().find(|each| each.api != leader.api).unwrap())
+}
+
+/// Alice's call, once the standby has forwarded it.
+async fn forwarded(service: &Service, standby: &Coordinator, path: &str) -> reqwest::Response {
+    let mut answer = None;
+    eventually("a forwarded answer", async || {
+        let call = reqwest::Client::builder().tls_certs_only([]).build().unwrap();
+        let call = call.get(format!("{}{path}", standby.api)).bearer_auth(service.token("alice"));
+        let call = call.header(FORWARD, "yes").header("connection", "close");
+        answer = call.send().await.and_then(|it| it.error_for_status()).ok();
+        answer.is_some()
+    })
+    .await;
+    answer.unwrap()
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn forwarded_calls_do_not_take_a_port_each() {
+    let service = Service::start(Shape { coordinators: 2, workers: 0, ..SMALL }).await;
+    let (leader, standby) = pair(&service.cluster).await;
+    let port = format!(":{:04X}", leader.api.rsplit(':').next().unwrap().parse::<u16>().unwrap());
+    // A closed connection stays in this table for a minute, at whichever end closed it.
+    let sockets = || {
+        let table = std::fs::read_to_string("/proc/net/tcp").unwrap();
+        let ends = |line: &str| String::from_iter(line.split_whitespace().skip(1).take(2));
+        BTreeSet::from_iter(table.lines().map(ends).filter(|ends| ends.contains(&port)))
+    };
+    let before = sockets();
+    for _ in 0..300 {
+        forwarded(&service, standby, "/v1/circuits").await.bytes().await.unwrap();
+    }
+    let taken = sockets().difference(&before).count();
+    assert!(taken < 100, "{taken} sockets");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_forwarded_stream_ends_when_its_leader_freezes() {
+    let service = Service::start(Shape { coordinators: 2, workers: 0, ..SMALL }).await;
+    let (leader, standby) = pair(&service.cluster).await;
+    let events = forwarded(&service, standby, "/v1/events").await;
+    leader.process.freeze();
+    assert!(tokio::time::timeout(4 * LONG_ENOUGH, events.bytes()).await.is_ok(), "it stays open");
 }

@@ -4,7 +4,7 @@ use std::fs;
 use std::process::Command;
 
 use shardproof_lab::cluster::credentials::{CA, CERTIFICATE, TOKENS};
-use shardproof_protocol::api::Capacity;
+use shardproof_protocol::api::{Capacity, Tokens};
 
 use crate::rig::{Rig, TENANT, get, until};
 
@@ -108,4 +108,50 @@ async fn a_host_is_added_under_the_same_authority() {
     rig.cluster.fleet.workers().iter().for_each(|worker| worker.process.restart().unwrap());
     rig.prove().await;
     assert!(!log(&rig).contains("not leading"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_token_is_called_revoked_only_once_the_coordinators_refuse_it() {
+    let rig = Rig::start(1, "", None).await;
+    let (coordinator, file) = (&rig.cluster.coordinators[0], rig.cluster.credentials.file(TOKENS));
+    let (token, copy) = (rig.cluster.tenant(TENANT).unwrap().token, rig.folder.path("copy.toml"));
+    fs::copy(&file, &copy).unwrap();
+    for (file, exit, status) in [(copy, 2, 200), (file, 0, 401)] {
+        let mut revoke = Command::new(env!("CARGO_BIN_EXE_shardproof"));
+        revoke.args(["token", "revoke", &Tokens::hash(&token), "--tenants"]).arg(file);
+        let said = revoke.env("SHARDPROOF_URL", &coordinator.api).output().unwrap();
+        assert_eq!(said.status.code(), Some(exit), "{said:?}");
+        assert_eq!(get(coordinator, "/v1/circuits", &token).await.0, status);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_mistake_elsewhere_in_the_file_keeps_no_token_alive() {
+    let rig = Rig::start(1, "", None).await;
+    let (coordinator, file) = (&rig.cluster.coordinators[0], rig.cluster.credentials.file(TOKENS));
+    let (token, operator) = (rig.cluster.tenant(TENANT).unwrap().token, rig.operator_token());
+    let edited = fs::read_to_string(&file).unwrap().replace(TENANT, &format!("oops\n# {TENANT}"));
+    fs::write(&file, edited).unwrap();
+    until("a complaint", async || log(&rig).contains("cannot reload")).await;
+    until("the revocation", async || get(coordinator, "/v1/circuits", &token).await.0 == 401).await;
+    assert_eq!(get(coordinator, "/v1/workers", &operator).await.0, 200);
+}
+
+#[test]
+fn plain_http_beyond_loopback_must_be_asked_for() {
+    let folder = crate::common::Folder::new();
+    for (flags, is_refused) in [
+        ("--api 0.0.0.0:0", true),
+        ("--api [::]:0", true),
+        ("--api 0.0.0.0:0 --allow-plain-http", false),
+        ("--api 0.0.0.0:0 --api-tls", false),
+        ("--api 127.0.0.2:0", false),
+    ] {
+        // The files are absent, so it never listens.
+        let words = format!("coordinator --dir data --advertise x --srs no --tenants no {flags}");
+        let mut command = Command::new(env!("CARGO_BIN_EXE_shardproof"));
+        let said = command.args(words.split(' ')).current_dir(folder.path("")).output().unwrap();
+        let said = String::from_utf8_lossy(&said.stderr);
+        assert_eq!(said.contains("in the clear"), is_refused, "{flags}: {said}");
+    }
 }
