@@ -4,9 +4,6 @@
 //! find nobody quicker, and make other requests overdue in turn. So allowances are *stretched* while
 //! every proven worker has just overrun one. Attackers cannot bring that about, nor prolong it: one
 //! proven worker who is within the limits, or has not been seen beyond them, ends it.
-//!
-//! They are also stretched while a [strained](crate::strain) bucket is busy with keys. Requests then
-//! wait for the few who have theirs, and each copy would be one more download.
 
 use shardproof_accountable::{Address, Id};
 
@@ -65,10 +62,7 @@ impl Scheduler {
 
     /// Brings the allowances of the run's open requests up to date.
     pub(crate) fn stretch(&mut self, id: Id) {
-        // A gap between two downloads must not make all requests overdue at once.
-        let is_busy = self.is_store_busy() || self.runs[&id].stretch == MOST_STRETCH;
-        let least = if self.is_strained() && is_busy { MOST_STRETCH } else { 1 };
-        let (run, stretch) = (&mut self.runs[&id], self.fleet.census.stretch.max(least));
+        let (run, stretch) = (&mut self.runs[&id], self.fleet.census.stretch.max(1));
         if core::mem::replace(&mut run.stretch, stretch) != stretch {
             let mut slots = core::mem::take(&mut run.slots);
             for (&chunk, slot) in &mut slots {

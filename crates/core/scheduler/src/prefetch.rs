@@ -19,8 +19,8 @@ use crate::{
     runs::Run,
     table::Table,
     tuning::{
-        CUTS, DOWNLOADS, FOR_COPIES, LULL, ORDER_BYTES, ORDER_TIMEOUT, PREFETCH_PERIOD, RETENTION,
-        SMALL_POOL,
+        CUTS, DOWNLOADS, FOR_COPIES, LULL, ORDER_BYTES, ORDER_DOUBLINGS, ORDER_TIMEOUT,
+        PREFETCH_PERIOD, RETENTION, SMALL_POOL,
     },
     worker::{Owed, Worker},
 };
@@ -126,10 +126,15 @@ impl Scheduler {
         let mut free = DOWNLOADS;
         self.rota.ordered.retain(|address| {
             let Some(worker) = self.fleet.workers.get_mut(address) else { return false };
-            let goes_on = worker.prefetch.order.as_ref().is_some_and(|(cut, chunks, until)| {
-                self.now <= *until && !chunks.iter().all(|&it| self.cuts[cut].is_held(worker, it))
-            });
+            let Some((cut, chunks, until)) = &worker.prefetch.order else { return false };
+            let is_done = chunks.iter().all(|&it| self.cuts[cut].is_held(worker, it));
+            let goes_on = self.now <= *until && !is_done;
             if !goes_on {
+                let (failed, has_ended) =
+                    (&mut worker.measured.failed_orders, !worker.prefetch.is_downloading);
+                failed.0 = if is_done { 0 } else { failed.0 + u32::from(has_ended) };
+                failed.1 = self.now
+                    + ORDER_TIMEOUT * ((1 << failed.0.saturating_sub(1).min(ORDER_DOUBLINGS)) - 1);
                 worker.prefetch = Prefetch::default();
             }
             free = free.saturating_sub(usize::from(worker.prefetch.is_downloading));
@@ -192,7 +197,9 @@ impl Scheduler {
         };
         let all: usize = pool.iter().map(|(_, worker)| worth(worker)).sum();
         let mut wanting = Vec::new();
-        for (address, worker) in pool.into_iter().filter(|(_, it)| it.prefetch.order.is_none()) {
+        let is_free =
+            |it: &Worker| it.prefetch.order.is_none() && self.now >= it.measured.failed_orders.1;
+        for (address, worker) in pool.into_iter().filter(|(_, it)| is_free(it)) {
             let held = held.get(&address).copied().unwrap_or(0);
             let room = (worker.cache_bytes / 2 / cuts as u64 / chunk_bytes) as usize;
             let share = (wanted * chunks * worth(worker)).div_ceil(all);

@@ -4,8 +4,8 @@
 use alloc::vec::Vec;
 
 use crate::{
-    Time,
-    tuning::{JITTER, MOST_SLACK},
+    Scheduler, Time,
+    tuning::{JITTER, MOST_SLACK, STALL},
 };
 
 /// So many of the latest answers are kept, and their median is taken after each eighth of them.
@@ -45,5 +45,17 @@ impl Slack {
 
     fn lag(&self, now: Time) -> Time {
         self.lag.0.saturating_sub((now - self.lag.1) / 4)
+    }
+}
+
+impl Scheduler {
+    /// The leader has stood still for so long, with orders unsent and answers unread. That time makes
+    /// no request older, for placement or for the backstop.
+    pub(crate) fn excuse(&mut self, lag: Time) {
+        let beyond_slack = lag.saturating_sub(MOST_SLACK);
+        self.fleet.workers.values_mut().for_each(|worker| worker.excuse(beyond_slack));
+        // Some time must count, or a leader that kept standing still would find nothing overdue.
+        let slots = self.runs.values_mut().flat_map(|run| run.slots.values_mut());
+        slots.for_each(|slot| slot.since += lag - STALL);
     }
 }

@@ -168,3 +168,59 @@ fn a_fleet_of_twice_as_many_workers_as_chunks_has_four_copies_before_any_job() {
     }
     assert_eq!(Vec::from_iter(copies.into_values()), [4; 40]);
 }
+
+#[test]
+fn a_worker_whose_downloads_fail_is_ordered_to_fetch_ever_less_often() {
+    let mut rig = Rig::new(Tuning::default(), 1, 1);
+    rig.join_with(0, Habit::Answers, 0..0, Vec::new());
+    rig.scheduler.expect(&Keys { cut: Default::default(), chunks: [vec![key(0)]].into() });
+    let mut orders = 0;
+    for _ in 0..600 {
+        rig.wait(SECOND);
+        for _ in rig.commands.drain(..).filter(|it| matches!(it, Command::Prefetch { .. })) {
+            rig.scheduler.prefetched(address(0));
+            orders += 1;
+        }
+    }
+    assert!((4..10).contains(&orders), "{orders} orders in ten minutes");
+}
+
+/// The sitter and four idle, proven workers have the keys. The others spend the budget, and fetch nothing.
+#[test]
+fn workers_who_fetch_nothing_put_off_no_copy_to_one_who_has_the_keys() {
+    let first_copy = |slow_marks| {
+        let mut rig = Store::new(1, 16).rig;
+        rig.hands.values_mut().for_each(|hand| hand.habit = Habit::Sits);
+        rig.submit("south", 0).workload.keys = Keys {
+            cut: key(0).digest,
+            chunks: (0..CHUNKS).map(|at| vec![Key { bytes: BYTES, ..key(100 + at) }]).collect(),
+        };
+        rig.chunks = 1;
+        rig.submit("north", 1);
+        rig.wait(200 * MILLISECOND);
+        (0..slow_marks).for_each(|_| rig.scheduler.note_mark(SECOND, 20 * MILLISECOND));
+        (20..24).for_each(|number| _ = rig.join(number, Habit::Answers));
+        rig.scheduler.vouch_for((20..24).map(address).collect());
+        let began = rig.now;
+        while rig.jobs[&Rig::run_id(1)].barrier == 0 {
+            rig.wait(MILLISECOND);
+        }
+        rig.now - began
+    };
+    let (sound, strained) = (first_copy(0), first_copy(3));
+    assert!(strained <= 2 * sound, "{strained} against {sound}");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn workers_who_fetch_nothing_keep_no_job_from_starting() {
+    let mut rig = Store::new(0, 64).rig;
+    rig.hands.values_mut().for_each(|hand| hand.habit = Habit::Sits);
+    for batch in 0..2 {
+        let chunks = (0..CHUNKS).map(|at| vec![Key { bytes: BYTES, ..key(100 * batch + at) }]);
+        rig.submit(&format!("tenant-{batch}"), batch.into()).workload.keys =
+            Keys { cut: key(batch).digest, chunks: chunks.collect() };
+    }
+    rig.wait(10 * SECOND);
+    assert!(rig.sent.iter().any(|it| it.batch == 1), "known issue: it waits beside an idle store");
+}

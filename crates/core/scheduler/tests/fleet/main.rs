@@ -9,4 +9,5 @@ mod placement;
 mod queue;
 mod reserving;
 mod rig;
+mod stalls;
 mod standing;
