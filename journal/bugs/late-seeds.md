@@ -59,6 +59,19 @@ That rests on no worker's word, since a consistent witness's sums cancel under a
 | A constant limit on attempts | Ten small liars could then make the leader compute any proof. |
 | Ask no new key after a failed proof | Placement avoids those already. Enforcing it under the simulator's rigged placement would only blunt the test of the bound. |
 
+## Five late seeds on dd873cc9
+
+We had suspected the loss of the metadata store. The traces show that it plays no part. In all five, the only machine that gives true answers is `just-late`, at 10 s a barrier.
+
+| seed | options | late by | why the waits add up |
+|---:|---|---:|---|
+| 1000647699872 | | 58 s | Two batches have one statement and false witnesses. The first takes two attempts, its twin then one, and the true witness one more. Each takes 90 s. |
+| 1000647745378 | `--stacked` | 15 s | A false witness takes two attempts, and the true one a third. |
+| 1000647871182, 1000877458627 | `--stacked --cells 3` | 35 s, 38 s | Cells take turns, as below. They wait 205 s and 288 s for that machine. |
+| 567418972448 | `--cells 3` | 10 s | The same, for 275 s. |
+
+In the first two, each attempt begins within a second of the one that it waits for. The bound on waiting does not cover them, since no worker is within the operator's limits. We changed nothing.
+
 ## Still open
 
 **Cells take turns at a lone worker.** `just-late` holds each answer a fifth longer than the last, up to 10 s, until a request is cancelled. With no second worker, none ever is. It holds any number of answers at once, so in one cell all jobs share each wait.
