@@ -53,13 +53,28 @@ pub struct Args {
     /// Calculate no witnesses, and so run no WebAssembly of tenants.
     #[arg(long, env = "SHARDPROOF_NO_CALCULATORS")]
     no_calculators: bool,
+    // It spares the leader's link, which otherwise carries this worker's inputs. Off, since a hostile
+    // coordinator could then have the worker call its neighbours. Turn it on if the bucket is on the
+    // worker's network, and the gateway is not. See journal/bugs/worker-fetches-any-url.md.
+    /// Fetch inputs from a private address, even if the coordinator has a public one.
+    #[arg(long, env = "SHARDPROOF_ALLOW_PRIVATE_STORE")]
+    allow_private_store: bool,
 }
 
 impl Args {
     /// Sets up this process's heaps for so many workers, and returns the settings of each.
     pub fn prepare_process(self, workers: u32) -> Config {
         let Args {
-            dir, coordinators, ca, ticket, threads, cache_size, memory_size, notice, ..
+            dir,
+            coordinators,
+            ca,
+            ticket,
+            threads,
+            cache_size,
+            memory_size,
+            notice,
+            allow_private_store,
+            ..
         } = self;
         let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32);
         let threads = threads.map_or(cores, NonZeroU32::get);
@@ -68,7 +83,15 @@ impl Args {
         let memory_bytes = memory_size
             .unwrap_or_else(|| default_memory(threads, cores, machine_memory().unwrap_or(0)));
         let limits = Limits { threads, cache_bytes: cache_size, memory_bytes };
-        Config { dir, coordinators, ca, ticket, limits, notice: Duration::from_secs(notice.into()) }
+        Config {
+            dir,
+            coordinators,
+            ca,
+            ticket,
+            limits,
+            notice: Duration::from_secs(notice.into()),
+            allow_private_store,
+        }
     }
 }
 

@@ -1,7 +1,7 @@
 //! Opens a connection to a coordinator, and signs a login for it.
 
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -15,6 +15,8 @@ use shardproof_protocol::{Binding, Identity, Login, Ticket};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 use tonic::transport::{Channel, Endpoint, Uri};
+
+use super::reach::Reach;
 
 /// Short, so that a lost packet is sent again soon, whatever the system's own back-off.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -33,6 +35,8 @@ pub struct Dialer {
     identity: Identity,
     ticket: Option<PathBuf>,
     stream_window: u32,
+    /// Of the address at which the coordinator last showed its certificate.
+    pub(super) reach: Mutex<Reach>,
 }
 
 /// One TLS connection. It never reconnects, since its login is good for no other.
@@ -84,8 +88,14 @@ impl Dialer {
         .with_root_certificates(roots)
         .with_no_client_auth();
         tls.alpn_protocols = vec![ALPN.to_vec()];
-        let dialer =
-            Self { url, tls: Arc::new(tls).into(), identity, ticket, stream_window: WINDOW_BYTES };
+        let dialer = Self {
+            url,
+            tls: Arc::new(tls).into(),
+            identity,
+            ticket,
+            stream_window: WINDOW_BYTES,
+            reach: Mutex::default(),
+        };
         dialer.read_ticket()?;
         Ok(dialer)
     }
@@ -104,6 +114,8 @@ impl Dialer {
         socket.set_nodelay(true)?;
         let handshake = self.tls.connect(ServerName::try_from(host.to_owned())?, socket);
         let stream = tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await?.map_err(advise)?;
+        let reach = Reach::of(stream.get_ref().0.peer_addr()?.ip()).unwrap_or_default();
+        *self.reach.lock().expect("no holder panics") = reach;
         let binding = Binding::of(stream.get_ref().1)?;
         let login = Login::sign(&self.identity, binding, self.read_ticket()?);
 

@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use rand::seq::SliceRandom;
 use shardproof_protocol::wire::{MAX_SEEN, SEEN_HEADER, pb};
 use shardproof_protocol::{LatestMark, Order};
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::sync::{Notify, mpsc, oneshot, watch};
 use tokio_stream::wrappers::UnboundedReceiverStream;
 use tokio_util::task::AbortOnDropHandle;
 use tonic::{Code, Status, Streaming};
@@ -109,20 +109,24 @@ fn seen(marks: &Marks) -> Vec<String> {
     all.into_iter().take(most).map(|(cell, token)| format!("{cell}:{token}")).collect()
 }
 
-/// Offers each session that one coordinator grants, for ever.
+/// Offers each session that one coordinator grants, for ever. `refused` is told when it will not have
+/// the ticket.
 pub(super) async fn keep_linked(
     dialer: Arc<Dialer>,
     marks: Marks,
     mut seek: watch::Receiver<pb::Seek>,
     offers: mpsc::Sender<Session>,
+    refused: Arc<Notify>,
 ) {
     let (mut last_trouble, mut backoff) = (String::new(), Backoff::default());
     loop {
         let Err(error) =
             link(&dialer, &marks, &mut seek, &offers, &mut last_trouble, &mut backoff).await;
         let status = error.downcast_ref::<Status>();
-        if status.is_some_and(|status| status.code() == Code::Ok) {
-            continue;
+        match status.map(Status::code) {
+            Some(Code::Ok) => continue,
+            Some(Code::Unauthenticated) => refused.notify_one(),
+            _ => {}
         }
         let trouble = status.map_or_else(|| format!("{error:#}"), |status| status.message().into());
         if trouble != last_trouble {

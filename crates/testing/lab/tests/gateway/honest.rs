@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use shardproof_coordinator::gateway::GatewayConfig;
 use shardproof_lab::stores::Stores;
 use shardproof_protocol::{Dropped, Hello, Order, Recall, Report, Source};
 use shardproof_store::Blobs;
@@ -24,6 +25,7 @@ async fn a_worker_drains_and_comes_back_with_its_identity_and_its_keys() {
         worker.drain.send(()).unwrap();
         assert_eq!((first.report().await, first.report().await), (Some(Report::Draining), None));
         assert_eq!(worker.departure.await.unwrap(), Departure::Drained);
+        assert!(!site.dir.path().join("worker/slices").exists());
 
         let _again = site.worker(&[&coordinator]);
         let second = joins.recv().await.unwrap();
@@ -46,6 +48,30 @@ async fn a_worker_hands_a_slice_back_until_its_run_is_released() {
             session.orders.send(Order::Recall(recall)).await.unwrap();
             assert_eq!(session.report().await, Some(Report::Recalled(recall, piece)));
             session.orders.send(Order::Release { run: RUN }).await.unwrap();
+        }
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_worker_that_is_no_longer_admitted_deletes_its_slices() {
+    patiently(async {
+        let site = Site::new();
+        let market = GatewayConfig {
+            market: Some(<_>::default()),
+            open_admission: false,
+            ..site.open_admission()
+        };
+        let (open, closed) =
+            (Coordinator::start(site.open_admission()).await, Coordinator::start(market).await);
+        let (mut joins, _worker) = (open.lead(1), site.worker(&[&open, &closed]));
+        let mut session = joins.recv().await.unwrap();
+        session.expect_truth(&wires(0)).await;
+        let slices = || site.dir.path().join("worker/slices").read_dir().unwrap().count();
+        assert!(slices() > 0);
+        open.resign();
+        while slices() > 0 {
+            tokio::time::sleep(Duration::from_millis(20)).await;
         }
     })
     .await;

@@ -2,6 +2,7 @@
 
 mod honest;
 mod hostile;
+mod reach;
 mod rig;
 mod standbys;
 

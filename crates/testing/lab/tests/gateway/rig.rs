@@ -35,6 +35,10 @@ pub async fn filled(blobs: Blobs) -> Blobs {
     blobs
 }
 
+/// Addresses that a test has only in a network namespace of its own.
+pub const PUBLIC: &str = "192.0.2.1";
+pub const PRIVATE: &str = "10.99.0.1";
+
 /// A folder with certificates for this machine.
 pub struct Site {
     pub dir: Scratch,
@@ -62,7 +66,9 @@ pub struct Worker {
 impl Site {
     pub fn new() -> Self {
         let dir = Scratch::new();
-        let credentials = Credentials::create(dir.path(), &["127.0.0.1".into()], &[]).unwrap();
+        let credentials =
+            Credentials::create(dir.path(), &["127.0.0.1", PUBLIC, PRIVATE].map(String::from), &[])
+                .unwrap();
         Self { dir, credentials }
     }
 
@@ -103,6 +109,7 @@ impl Site {
             ticket: None,
             limits: ROOMY,
             notice,
+            allow_private_store: false,
         };
         let (drain, drained) = oneshot::channel();
         let running = shardproof_worker::run(config, wrap, async { drop(drained.await) });
@@ -131,6 +138,10 @@ impl Coordinator {
         let url = format!("https://{}", gateway.address().unwrap());
         tokio::spawn(gateway.serve());
         Self { url, terms }
+    }
+
+    pub fn resign(&self) {
+        self.terms.send_replace(None);
     }
 
     /// Starts a term. Once the result is dropped, whoever joins is told that it is banned.
