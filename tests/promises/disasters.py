@@ -65,6 +65,7 @@ class Nemesis(Faults):
                 node.dir / "data",
                 "--api",
                 f"{node.ip}:7400",
+                "--allow-plain-http",
                 "--advertise",
                 "http://drill",
                 "--gateway",
