@@ -166,8 +166,12 @@ fn jobs_with_lookups_overlap_among_liars_stragglers_and_dying_workers() {
 
 #[test]
 fn jobs_with_lookups_outlive_the_leader() {
-    let report = bench_lookups(4, "--workers 4 --scheme powers --scenario failover");
-    assert!(struck(&report, "leader_killed") + struck(&report, "leader_frozen") > 0, "{report}");
+    let report = bench_lookups(4, "--workers 4 --scheme powers --scenario failover --sure-blows");
+    assert_eq!(
+        ["leader_killed", "leader_frozen"].map(|it| struck(&report, it)),
+        [2, 2],
+        "{report}"
+    );
     assert_eq!(count(&report, "convicted"), 0, "{report}");
 }
 
@@ -279,7 +283,9 @@ fn jobs_outlive_an_anchor_and_its_accomplice() {
 
 #[test]
 fn jobs_outlive_a_worker_that_goes_mute_under_a_new_leader() {
-    let report = is_outlived_with_nobody_convicted("--scenario mute --coordinator-flags=--spread");
+    let report = is_outlived_with_nobody_convicted(
+        "--scenario mute --sure-blows --coordinator-flags=--spread",
+    );
     assert!(struck(&report, "mute") > 0 && struck(&report, "leader_killed") > 0, "{report}");
 }
 
@@ -307,14 +313,18 @@ fn a_flood_of_fresh_liars_does_not_stop_a_job() {
 
 #[test]
 fn jobs_outlive_the_coordinator() {
-    let report = bench(4, "--workers 4 --scenario crash --check-local");
-    assert!(struck(&report, "leader_killed") > 0 && count(&report, "convicted") == 0, "{report}");
+    let report = bench(4, "--workers 4 --scenario crash --sure-blows --check-local");
+    assert!(struck(&report, "leader_killed") == 4 && count(&report, "convicted") == 0, "{report}");
 }
 
 #[test]
 fn jobs_outlive_the_leader() {
-    let report = bench(4, "--workers 4 --scenario failover --check-local");
-    assert!(struck(&report, "leader_killed") + struck(&report, "leader_frozen") > 0, "{report}");
+    let report = bench(4, "--workers 4 --scenario failover --sure-blows --check-local");
+    assert_eq!(
+        ["leader_killed", "leader_frozen"].map(|it| struck(&report, it)),
+        [2, 2],
+        "{report}"
+    );
 }
 
 #[test]

@@ -24,6 +24,8 @@ use spells::Spell;
 /// How long a straggler waits before each reply, and a frozen worker stays frozen.
 pub(crate) const PAUSE: Duration = Duration::from_secs(2);
 pub(crate) const JOBS_FOR_EACH_LIE: u64 = 5;
+/// This file is among the parts from the start of a job until its leader has been struck.
+pub(crate) const BLOW_IS_DUE: &str = "blow-is-due";
 
 /// A rogue's part in the [scenario](crate::bench::Scenario) of like name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
@@ -40,6 +42,8 @@ pub enum Fault {
     Understate,
     Grab,
     Mute,
+    /// Keeps a job from ending while a blow is due.
+    Hold,
 }
 
 /// A fault, in the jobs that its scenario names, in one batch alone, in every one, or by the clock:
@@ -106,7 +110,7 @@ impl FromStr for Seat {
 #[command(next_help_heading = "Seeded faults")]
 pub struct Faults {
     /// Take part in these faults: straggler, cheater, rotating, churn, spoiler, sleeper, rejoin,
-    /// staircase (among the colluders of --seat), understate, grab, mute. With @BATCH after one, only
+    /// staircase (among the colluders of --seat), understate, grab, mute, hold. With @BATCH after one, only
     /// in that batch, and with @all in every one. With @clock and --seat, one worker in twenty straggles,
     /// a new one cheats every 10 s, and churn ends each after 1,000 s on average. Tenants whose names start with "clean" are spared.
     #[arg(long, value_delimiter = ',', requires = "parts")]
@@ -213,6 +217,13 @@ impl Faults {
             Fault::Rotating => {
                 if self.is_first_at_step(request) {
                     freeze();
+                }
+                None
+            }
+            Fault::Hold => {
+                let due = self.parts.as_ref()?.join(BLOW_IS_DUE);
+                while request.query.step() == Step::Open && due.exists() {
+                    std::thread::sleep(Duration::from_millis(5));
                 }
                 None
             }

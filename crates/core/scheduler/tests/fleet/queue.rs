@@ -124,13 +124,15 @@ fn a_large_batch_that_waits_for_its_tenants_room_is_not_passed_by_a_small_one() 
 /// A cost that is quadratic in the backlog makes the ratio 1,000, and a linear one about 40.
 #[test]
 fn a_plan_does_not_compare_each_waiting_run_with_every_other() {
+    let clock = rustix::time::ClockId::ThreadCPUTime;
+    let spent = || std::time::Duration::try_from(rustix::time::clock_gettime(clock)).unwrap();
     let [short, long] = [125, 4000].map(|backlog| {
         let mut rig = Rig::new(Tuning::default(), 1, 0);
         (0..backlog).for_each(|batch| _ = rig.submit(&format!("tenant-{}", batch % 8), batch));
         let plans = (0..20).map(|_| {
-            let start = std::time::Instant::now();
+            let start = spent();
             rig.wait(MILLISECOND);
-            start.elapsed()
+            spent() - start
         });
         plans.min().unwrap()
     });

@@ -59,6 +59,9 @@ impl Cast {
             }
             _ => Vec::new(),
         };
+        if options.cluster.sure_blows {
+            flags.extend(seeded("hold"));
+        }
         let speed = options.speed(seat);
         if speed < 1.0 {
             flags.push(format!("--behaviour=slow:{}", 1.0 / speed));

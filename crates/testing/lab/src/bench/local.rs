@@ -22,7 +22,7 @@ use super::observer::Observer;
 use super::options::{Options, Scenario};
 use crate::cluster::{Cluster, ClusterConfig, Worker};
 use crate::damage::Lone;
-use crate::faults::Faults;
+use crate::faults::{BLOW_IS_DUE, Faults};
 use crate::one_machine::OneMachine;
 use crate::rogue::{Event, read_logs};
 
@@ -116,6 +116,10 @@ impl Local {
 
     /// In `ring`, honest machines come and go: a sixth of them are new to each job.
     pub async fn before_job(&self, number: usize) -> Result<()> {
+        if self.options.cluster.sure_blows && self.strikes_leaders() {
+            fs::create_dir_all(&self.cast.parts)?;
+            fs::write(self.cast.parts.join(BLOW_IS_DUE), "")?;
+        }
         if self.options.scenario == Scenario::Ring {
             let workers = self.cluster.fleet.workers();
             let honest = &workers[self.options.attackers()..self.options.workers];
@@ -146,7 +150,7 @@ impl Local {
                 moment.await;
                 self.kill_a_tenth(number, &mut rng).await
             }
-            Scenario::Crash | Scenario::Failover | Scenario::Mute => {
+            _ if self.strikes_leaders() => {
                 let turn = async {
                     moment.await;
                     (self.leader_down.lock().await, self.operator.leader_in_turn(number).await)
@@ -163,12 +167,14 @@ impl Local {
                 if self.options.scenario == Scenario::Failover && number % 2 == 1 {
                     self.count("leader_frozen", 1);
                     leader.freeze();
+                    self.release_job();
                     job.await;
                     leader.thaw();
                     return Ok(());
                 }
                 self.count("leader_killed", 1);
                 leader.kill();
+                self.release_job();
                 if self.options.scenario == Scenario::Failover {
                     job.await;
                 }
@@ -176,6 +182,14 @@ impl Local {
             }
             _ => Ok(()),
         }
+    }
+
+    fn strikes_leaders(&self) -> bool {
+        matches!(self.options.scenario, Scenario::Crash | Scenario::Failover | Scenario::Mute)
+    }
+
+    fn release_job(&self) {
+        drop(fs::remove_file(self.cast.parts.join(BLOW_IS_DUE)));
     }
 
     /// Kills the leader at the time that was asked for, if any, counted from `start`.

@@ -243,6 +243,11 @@ pub struct ClusterOptions {
     /// Freeze it for so many seconds instead.
     #[arg(long, requires = "kill_leader_at_s", value_parser = positive)]
     pub freeze_s: Option<f64>,
+    // Every blow lands, however short a job is. Off, since the wait would count as latency. Turn it
+    // on in tests. See journal/bugs/blow-races-a-short-job.md.
+    /// In crash, failover and mute, workers hold each job's last step until its leader is struck.
+    #[arg(long)]
+    pub sure_blows: bool,
     /// How many of the workers attack, in the scenarios from spoilers to mute.
     #[arg(long)]
     pub attackers: Option<usize>,

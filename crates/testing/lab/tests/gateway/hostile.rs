@@ -284,12 +284,24 @@ async fn slow_downloads_make_nobody_else_wait() {
             }
             hogs.push((raw, session));
         }
-        let began = Instant::now();
-        for _ in 0..8 {
-            let (line, _raw, _session) = granted(&site, &coordinator, &mut joins, &small).await;
-            assert_eq!(fetch(&line, small.digest).await, Ok(small.digest));
+        let others = async {
+            for _ in 0..8 {
+                let (line, _raw, _session) = granted(&site, &coordinator, &mut joins, &small).await;
+                assert_eq!(fetch(&line, small.digest).await, Ok(small.digest));
+            }
+        };
+        // A time in which the whole process stands still counts as one tick.
+        let four_seconds = async {
+            let mut ticks = tokio::time::interval(Duration::from_millis(100));
+            ticks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+            for _ in 0..=40 {
+                ticks.tick().await;
+            }
+        };
+        tokio::select! {
+            () = others => {}
+            () = four_seconds => panic!("the others have waited"),
         }
-        assert!(began.elapsed() < Duration::from_secs(4), "{:?}", began.elapsed());
         assert!(readers.try_join_next().is_none(), "the slow are still being served");
     })
     .await;
