@@ -13,6 +13,7 @@ mod logging;
 mod noir;
 mod options;
 pub mod output;
+mod precedence;
 pub mod progress;
 mod provenance;
 mod service;
@@ -69,7 +70,9 @@ pub fn main<C: Subcommand>(
         return status;
     }
     let outcome = config::expand(std::env::args_os().collect()).and_then(|args| {
-        let matches = Cli::<C>::command().name(name).about(about).try_get_matches_from(args);
+        let command = Cli::<C>::command().name(name).about(about);
+        let command = precedence::without_overruled_variables(command, &args);
+        let matches = command.try_get_matches_from(args);
         let cli = matches.and_then(|matches| Cli::from_arg_matches(&matches)).or_else(bad_usage)?;
         logging::start(cli.log_format);
         run(cli.command, Output::new(cli.json))

@@ -16,6 +16,7 @@ mod damaged_spools;
 mod doctor;
 mod document;
 mod drills;
+mod environment;
 mod exhaustion;
 mod floods;
 mod following;
