@@ -2,73 +2,115 @@
 //! take marks and finish the jobs whose witnesses fill it.
 //!
 //! It is a blob that means nothing. When the service's own write finds the bucket full, that blob is
-//! deleted. Tenants' blobs are then refused until there is room for it twice, or no job is left to wait for.
+//! deleted, and tenants' blobs are refused until it is back. Each cell has its own. So however many
+//! cells share a bucket, no tenant can take the room of the last reserve that is given up.
 
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use bytes::Bytes;
-use futures::TryFutureExt;
-use object_store::ObjectStoreExt;
+use tokio::sync::Mutex;
 
-use super::s3::S3;
-use super::{Blobs, Key};
+use super::Blobs;
 use crate::Error;
 use crate::reserve::{BYTES, is_tenants};
 
 /// Its folder.
 pub(crate) const RESERVE: &str = "_reserve";
-const KEPT: &str = "_reserve/room";
+const WHOLE: &str = "_reserve/room";
+/// The reserve of a cell that has no room for a whole one, and no live job whose end would free any.
+const SMALL: &str = "_reserve/small";
+const SMALL_BYTES: u64 = 6 << 20;
 /// It stays when the reserve is given up, so a later leader can tell that from one never made.
 const MADE: &str = "_reserve/made";
 const TRIAL: &str = "_reserve/trial";
 
+/// What one process knows of its cell's reserve.
+#[derive(Default)]
+pub(super) struct Spare {
+    /// Zero while tenants may write. It counts, so that making the reserve again cannot hide a
+    /// shortage that came meanwhile.
+    shortages: AtomicU64,
+    /// Held while we find out whether a failed write means a full bucket.
+    inquiry: Arc<Mutex<()>>,
+}
+
 impl Blobs {
     /// Whether the reserve has been given up, so that tenants must wait.
     pub fn is_short_of_room(&self) -> bool {
-        self.s3().is_some_and(|s3| s3.is_short_of_room.load(Relaxed))
+        self.spare().is_some_and(|spare| spare.shortages.load(SeqCst) > 0)
     }
 
     /// Learns whether an earlier leader has given the reserve up. If the bucket does not say,
     /// tenants wait until [`Self::keep_reserve`] finds out.
     pub async fn recall_reserve(&self) {
-        let Some(s3) = self.s3() else { return };
         let is_given_up =
-            |all: Vec<String>| all.contains(&MADE.into()) && !all.contains(&KEPT.into());
-        s3.is_short_of_room.fetch_or(self.list(RESERVE).await.map_or(true, is_given_up), Relaxed);
-    }
-
-    /// Makes the reserve, if it is not there and there is room. Only a leader calls this.
-    pub async fn keep_reserve(&self, has_live_jobs: bool) -> Result<(), Error> {
-        let Some(s3) = self.s3() else { return Ok(()) };
-        let make = async {
-            let listed = self.list(RESERVE).await?;
-            if !listed.iter().filter(|&blob| blob != MADE).eq([KEPT]) {
-                if self.is_short_of_room() {
-                    self.write(&format!("{TRIAL}/room"), filler(TRIAL)).await?;
-                }
-                self.write(KEPT, filler(KEPT)).await?;
-                self.delete_prefix(TRIAL).await?;
-            }
-            if !listed.contains(&MADE.into()) {
-                // If this fails, the next call tries again.
-                drop(self.write(MADE, Bytes::new()).await);
-            }
-            Ok(())
-        };
-        let is_short = match make.await {
-            Err(Error::Full(_)) => self.give_up_reserve(s3).await.and(Ok(has_live_jobs))?,
-            made => made.and(Ok(false))?,
-        };
-        s3.is_short_of_room.store(is_short, Relaxed);
-        Ok(())
-    }
-
-    async fn give_up_reserve(&self, s3: &S3) -> Result<(), Error> {
-        let kept = &Key::from(KEPT);
-        match s3.any(0, |node| async move { node.delete(kept).err_into().await }).await {
-            Ok(()) | Err(Error::NotFound(_)) => self.delete_prefix(TRIAL).await,
-            failed => failed,
+            |all: Vec<String>| all.contains(&MADE.into()) && !all.iter().any(|it| is_reserve(it));
+        if self.spare().is_some() && self.list(RESERVE).await.map_or(true, is_given_up) {
+            self.hold_tenants_back();
         }
+    }
+
+    /// Makes the reserve, if it is not whole and there is room. Only a leader calls this.
+    pub async fn keep_reserve(&self, has_live_jobs: bool) -> Result<(), Error> {
+        let Some(spare) = self.spare() else { return Ok(()) };
+        let shortages = spare.shortages.load(SeqCst);
+        let found = self.list(RESERVE).await?;
+        let has = |name: &str| found.iter().any(|blob| blob.starts_with(name));
+        let was_made = has(MADE);
+        if has(TRIAL) {
+            self.delete_prefix(TRIAL).await?;
+        }
+        let whole = if has(WHOLE) { Ok(()) } else { self.make(WHOLE, BYTES, was_made).await };
+        let made = match whole {
+            Ok(()) if has(SMALL) => self.delete(SMALL).await.or(Ok(())),
+            Err(_) if has(SMALL) => Ok(()),
+            Err(_) if !has_live_jobs => self.make(SMALL, SMALL_BYTES, true).await,
+            whole => whole,
+        };
+        // A store that has never taken a reserve may only refuse blobs of that size.
+        if made.as_ref().is_err_and(|error| was_made || matches!(error, Error::Full(_))) {
+            self.hold_tenants_back();
+        } else {
+            let _ = spare.shortages.compare_exchange(shortages, 0, SeqCst, SeqCst);
+        }
+        if made.is_ok() && !was_made {
+            // If this fails, the next call tries again.
+            drop(self.write(MADE, Bytes::new()).await);
+        }
+        made
+    }
+
+    /// With `must_leave_room`, as much again must be free, or tenants would fill the bucket at once.
+    async fn make(&self, reserve: &str, bytes: u64, must_leave_room: bool) -> Result<(), Error> {
+        let keep = self.write(reserve, filler(reserve, bytes));
+        if must_leave_room { self.beside_a_trial(bytes, keep).await } else { keep.await }
+    }
+
+    /// Takes `bytes` of the bucket until `work` is done.
+    async fn beside_a_trial(
+        &self,
+        bytes: u64,
+        work: impl Future<Output = Result<(), Error>>,
+    ) -> Result<(), Error> {
+        let trial = format!("{TRIAL}/{bytes}");
+        self.write(&trial, filler(TRIAL, bytes)).await?;
+        let done = work.await;
+        // The next `keep_reserve` deletes one that is left.
+        drop(self.delete(&trial).await);
+        done
+    }
+
+    async fn give_up_reserve(&self) -> Result<(), Error> {
+        if !self.is_short_of_room() {
+            tracing::warn!("the bucket is full, and its reserve is given up");
+        }
+        self.hold_tenants_back();
+        let deleted = self.delete(WHOLE).await.and(self.delete(SMALL).await);
+        // `keep_reserve` may have found it in between.
+        self.hold_tenants_back();
+        deleted?;
+        self.delete_prefix(TRIAL).await
     }
 
     /// A write, with the reserve if it may have that.
@@ -76,22 +118,58 @@ impl Blobs {
         if is_tenants(key) && self.is_short_of_room() {
             return Err(Error::Full("the room that is left is kept for the live jobs".into()));
         }
-        match (self.write(key, bytes.clone()).await, self.s3()) {
-            (Err(Error::Full(_)), Some(s3)) if !is_tenants(key) => {
-                if !s3.is_short_of_room.swap(true, Relaxed) {
-                    tracing::warn!("the bucket is full, and its reserve is given up");
-                }
-                self.give_up_reserve(s3).await?;
+        let written = self.write(key, bytes.clone()).await;
+        match (written, self.spare().filter(|_| !is_tenants(key))) {
+            (Err(Error::Full(_)), Some(_)) => {
+                self.give_up_reserve().await?;
                 self.write(key, bytes).await
+            }
+            (Err(error), Some(spare)) => {
+                // The caller hears of the failure at once, and finds room when it tries again.
+                if let Ok(turn) = spare.inquiry.clone().try_lock_owned() {
+                    let (blobs, bytes) = (self.clone(), bytes.len() as u64);
+                    tokio::spawn(async move { drop((blobs.make_room_if_full(bytes).await, turn)) });
+                }
+                Err(error)
             }
             (written, _) => written,
         }
     }
+
+    /// Each store has its own words and status for being full. So a bucket also counts as full if it
+    /// refuses as many bytes under another name, and then still lists its reserve.
+    async fn make_room_if_full(&self, bytes: u64) -> Result<(), Error> {
+        if self.has_reserve().await?
+            && self.beside_a_trial(bytes, async { Ok(()) }).await.is_err()
+            && self.has_reserve().await?
+        {
+            self.give_up_reserve().await?;
+        }
+        Ok(())
+    }
+
+    async fn has_reserve(&self) -> Result<bool, Error> {
+        Ok(self.list(RESERVE).await?.iter().any(|it| is_reserve(it)))
+    }
+
+    fn hold_tenants_back(&self) {
+        if let Some(spare) = self.spare() {
+            spare.shortages.fetch_add(1, SeqCst);
+        }
+    }
+
+    fn spare(&self) -> Option<&Spare> {
+        self.s3().map(|s3| &s3.spare)
+    }
+}
+
+fn is_reserve(blob: &str) -> bool {
+    [WHOLE, SMALL].contains(&blob)
 }
 
 /// Bytes that a store can neither compress nor share with other blobs.
-fn filler(name: &str) -> Bytes {
-    let mut bytes = vec![0; BYTES as usize];
+fn filler(name: &str, length: u64) -> Bytes {
+    let mut bytes = vec![0; length as usize];
     blake3::Hasher::new().update(name.as_bytes()).finalize_xof().fill(&mut bytes);
     bytes.into()
 }
