@@ -20,7 +20,7 @@ pub use self::{
     reading::*,
     receipt::ReceiptRecord,
     run::*,
-    span::{KeptRecord, SpanPlan, SpanningRecord},
+    span::{KeptRecord, Reach, SpanPlan, SpanningRecord},
     stored::{Stored, copy_of},
     verdicts::*,
 };
@@ -67,6 +67,21 @@ pub mod key {
     /// zero once they are deleted.
     pub fn retired(tenant: &str, circuit: Digest) -> String {
         format!("retired/{tenant}/{circuit}")
+    }
+
+    /// A convict of another cell. All that matters is in the key.
+    pub fn banned(worker: Address) -> String {
+        format!("banned/{worker}")
+    }
+
+    /// A piece of the bundle of the false lot whose doubt has this run.
+    pub fn false_lot(run: Id, piece: usize) -> String {
+        format!("false-lot/{run}/{piece:03}")
+    }
+
+    /// How long a run's receipt had waited for damaged data, when last noted.
+    pub fn waited(run: Id) -> String {
+        format!("waited/{run}")
     }
     /// A batch that is not archived.
     pub fn job(tenant: &str, batch: u64) -> String {

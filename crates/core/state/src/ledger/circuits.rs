@@ -1,7 +1,10 @@
 //! Who has registered which circuit. Each tenant's ids are its own, and each keeps its first cut:
 //! another cut of the same file has another id. Tenants whose cuts are the same share the keys.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, OnceLock},
+};
 
 use shardproof_circuit::Digest;
 use shardproof_protocol::{
@@ -11,7 +14,7 @@ use shardproof_protocol::{
 use shardproof_prover::CutKey;
 use shardproof_writes::Write;
 
-use super::{Event, KeySize, Ledger};
+use super::{Event, KeySize, Ledger, spans::SpanRoom};
 use crate::{
     keys,
     records::{Cut, JobRecord, Statement, key, put},
@@ -26,11 +29,12 @@ pub type Circuits = BTreeMap<Digest, Arc<CutKey>>;
 pub(super) struct Known {
     pub key: Arc<CutKey>,
     pub size: KeySize,
+    pub span_room: OnceLock<SpanRoom>,
 }
 
 impl From<Arc<CutKey>> for Known {
     fn from(key: Arc<CutKey>) -> Self {
-        Self { size: shardproof_prover::Cut::of(&key).into(), key }
+        Self { size: shardproof_prover::Cut::of(&key).into(), key, span_room: OnceLock::new() }
     }
 }
 
@@ -97,8 +101,10 @@ impl Ledger {
 
     /// The store has given a cut key, or has lost it. The runs that have waited go on, or fail.
     pub fn key_read(&mut self, cut: Digest, key: Option<Arc<CutKey>>) {
-        let Some(mut runs) = self.unread_keys.remove(&cut) else { return };
-        self.circuits.extend(key.map(|key| (cut, key.into())));
+        let mut runs = self.unread_keys.remove(&cut).unwrap_or_default();
+        if self.tenants.values().flat_map(|it| it.active_circuits()).any(|(_, it)| it.key == cut) {
+            self.circuits.extend(key.map(|key| (cut, key.into())));
+        }
         runs.retain(|run| self.live.contains_key(run));
         runs.into_iter().for_each(|run| self.hand_over(run));
     }

@@ -147,11 +147,11 @@ impl Ledger {
         self.conclude(tenant, batch, job, Stage::Proved(proved.stored().clone()), writes);
     }
 
-    /// The run's journal is damaged, so a fresh run takes its place. The tenant sees no difference.
+    /// The run cannot go on, so a fresh run takes its place. The tenant sees no difference.
     pub fn rerun(&mut self, lost: Id) {
         let Some((tenant, batch, job)) = self.job_of(lost) else { return };
         let run = self.fresh_id();
-        tracing::error!(tenant, batch, %lost, %run, "its journal is damaged; starting afresh");
+        tracing::error!(tenant, batch, %lost, %run, "its run cannot go on; starting afresh");
         let job = JobRecord { stage: Stage::Live { run }, ..job };
         let starts = self.run_of(JobName { tenant: tenant.clone(), batch, run }, &job);
         self.record(&tenant, batch, job, Vec::new(), Some(starts.expect("keys are kept")));
@@ -159,7 +159,8 @@ impl Ledger {
 
     /// For a run that an earlier leader started.
     pub fn hand_over(&mut self, run: Id) {
-        let (tenant, batch, job) = self.job_of(run).expect("it is live");
+        // A span has ended if one of its batches has just failed.
+        let Some((tenant, batch, job)) = self.job_of(run) else { return };
         if job.follows {
             return;
         }
@@ -216,8 +217,21 @@ impl Ledger {
         Ok(())
     }
 
-    /// Moves a job to a stage that needs no workers.
+    /// Moves a job to a stage that needs no workers. A span and its batches change in the same step.
     pub(super) fn conclude(
+        &mut self,
+        tenant: &str,
+        batch: u64,
+        job: JobRecord,
+        stage: Stage,
+        writes: Vec<Write>,
+    ) {
+        self.end(tenant, batch, job, stage, writes);
+        self.settle_span(tenant);
+    }
+
+    /// The same for that job alone.
+    pub(super) fn end(
         &mut self,
         tenant: &str,
         batch: u64,

@@ -57,7 +57,8 @@ impl Ledger {
         job.run().is_some() && job.follows && self.is_left_to_span(name, batch)
     }
 
-    /// Whether a live job should go on waiting. Waiting alone must not fail it.
+    /// Whether a live job should go on waiting. Waiting alone must not fail it, so it keeps half of
+    /// its time for a run of its own, even if its span is under way.
     /// `gap` is the tenant's [`Self::first_gap`].
     pub(super) fn can_expect_span(
         &self,
@@ -69,7 +70,7 @@ impl Ledger {
         let waited = job.allowance.saturating_sub(job.deadline.saturating_sub(self.now));
         self.is_left_to_span(name, batch)
             && (batch < gap || waited < GAP_PATIENCE)
-            && (waited < job.allowance / 2 || self.is_being_spanned(name, batch))
+            && waited < job.allowance / 2
     }
 
     /// The first batch that has failed or is missing, and is not being sent. No span can pass it.
@@ -121,8 +122,13 @@ impl Ledger {
         kept.map(|it| self.witness_bytes(name, it.statement)).sum()
     }
 
-    /// Whether the batch after this one, if it is alike, would be refused or not kept.
+    /// Whether the batch after this one, if it is alike, would be refused or not kept. So it is if
+    /// a real batch was refused, and still would be.
     pub(super) fn is_full_after(&self, name: &str, batch: u64, statement: Statement) -> bool {
+        if self.tenants[name].refused.is_some_and(|(at, it)| self.check_room(name, at, it).is_err())
+        {
+            return true;
+        }
         match self.is_left_to_span(name, batch + 1) {
             true => self.check_room(name, batch + 1, statement).is_err(),
             false => !self.has_room_to_keep(name, statement, 1),

@@ -40,6 +40,7 @@ pub use self::{
     quota::KeySize,
     retiring::{KeysInUse, Retired},
     revocations::{Revoked, is_revoked},
+    spans::Unread,
     submission::{FinishedUpload, Prior, UploadInfo, moved_on},
     views::status_of,
 };
@@ -182,7 +183,7 @@ impl Ledger {
         for (name, tenant) in &ledger.tenants {
             ledger.live.extend(tenant.live().map(|(run, batch, _)| (run, (name.clone(), batch))));
         }
-        ledger.abandon_copies();
+        ledger.recover_spans();
         ledger
     }
 

@@ -232,11 +232,13 @@ impl Ledger {
         statement: Statement,
     ) -> Result<(), ApiError> {
         self.check_queue(tenant, batch)?;
-        // Live jobs and leftovers will make room by themselves.
-        let is_busy = self.tenants[tenant].live().next().is_some()
-            || self.leftovers(tenant).any(|id| self.uploads[&id].is_promised);
-        let code = if is_busy { ErrorCode::QueueFull } else { ErrorCode::Forbidden };
         let bytes = self.room_for(tenant, statement);
+        // Live jobs, leftovers and spans will make room by themselves.
+        let is_busy = self.tenants[tenant].live().next().is_some()
+            || self.leftovers(tenant).any(|id| self.uploads[&id].is_promised)
+            || self.kept_bytes(tenant) > 0
+                && self.stored_bytes(tenant) - self.span_bytes(tenant) + bytes <= self.quota();
+        let code = if is_busy { ErrorCode::QueueFull } else { ErrorCode::Forbidden };
         let check = |ledger: &Self| {
             ledger.check_storage(tenant, "this witness", bytes, code)?;
             ledger.check_uploads(tenant, statement, |limit| limit)
@@ -246,9 +248,13 @@ impl Ledger {
             // As with the queue, later batches must not keep out the one that they wait for.
             match batch == self.next_batch(tenant) {
                 true => self.check_uploads(tenant, statement, |limit| limit + limit / 2)?,
-                false => check(self)?,
+                false => check(self).inspect_err(|refusal| {
+                    let comes_again = refusal.code.is_transient();
+                    self.tenant(tenant).refused = comes_again.then_some((batch, statement));
+                })?,
             }
         }
+        self.tenant(tenant).refused.take_if(|(refused, _)| *refused == batch);
         let mut rivals = self.uploads_for(tenant, batch);
         rivals.retain(|id| !self.uploads[id].is_promised);
         rivals.into_iter().rev().skip(UPLOADS_PER_BATCH - 1).for_each(|id| self.abandon(id));
@@ -335,9 +341,13 @@ impl Ledger {
             self.tenants.get(tenant).into_iter().flat_map(|it| it.calculators.values());
         let kept = keys.map(|size| size.stored).chain(calculators.map(|it| 2 * it.bytes));
         let retired = self.tenants.get(tenant).into_iter().flat_map(|it| it.retired.values());
-        let (for_spans, unproved) = (self.kept_bytes(tenant), self.unproved_bytes(tenant));
-        let copies = self.copy_room(tenant).max(self.unproved_bytes(&spans_of(tenant)));
-        kept.chain(retired.copied()).chain([for_spans, unproved, copies]).sum()
+        let witnesses = [self.span_bytes(tenant), self.unproved_bytes(tenant)];
+        kept.chain(retired.copied()).chain(witnesses).sum()
+    }
+
+    /// The kept witnesses, and the copies that spans make.
+    fn span_bytes(&self, tenant: &str) -> u64 {
+        self.kept_bytes(tenant) + self.copy_room(tenant).max(self.unproved_bytes(&spans_of(tenant)))
     }
 
     fn unproved_bytes(&self, tenant: &str) -> u64 {
@@ -350,17 +360,6 @@ impl Ledger {
     fn copy_room(&self, tenant: &str) -> u64 {
         let waiting = if self.wants_only_spans(tenant) { self.unproved_bytes(tenant) } else { 0 };
         self.kept_bytes(tenant) + waiting
-    }
-
-    /// Room is set aside for one copy of each witness, and a rival call may be making another.
-    pub(super) fn check_copy(&self, tenant: &str, span: Statement) -> Result<(), ApiError> {
-        let copied = self.unproved_bytes(&spans_of(tenant));
-        let left = self.copy_room(tenant).saturating_sub(copied);
-        let more = self.witness_bytes(tenant, span).saturating_sub(left);
-        match more == 0 || self.uploads_of(&spans_of(tenant)).is_empty() {
-            true => Ok(()),
-            false => self.check_storage(tenant, "a second span", more, ErrorCode::QueueFull),
-        }
     }
 
     /// What a new witness would add to [`Self::stored_bytes`].

@@ -1,22 +1,48 @@
-//! A tenant's spans, one at a time.
+//! A tenant's spans, as one state machine.
 //!
 //! Spans are the jobs of a second tenant, [`spans_of`] the first, whose circuits and cell it
-//! shares. So they are proved, published, archived and paid for like batches. A plan says which
-//! batches the latest span has, and all that follows from a span's end is read from the records.
+//! shares. So they are proved, published, archived and paid for like batches.
+//!
+//! ```text
+//! Off ◀──▶ Idle ── planned and opened ──▶ Copying ── submitted ──▶ Proving
+//!           ▲◀──── proved, failed, or one of its batches fails ────────┘
+//! ```
+//!
+//! The phase is read from the records. [`Ledger::settle_span`] does all that follows from them, in
+//! the same step in which a span or a batch ends, and again before a new leader takes any call. So
+//! no call finds a proved span with a batch that can change, or a live span with one that has.
 
+mod next;
+mod past;
+
+use shardproof_protocol::Id;
 use shardproof_protocol::api::{
-    ApiError, ErrorCode, LatestSpan, MAX_SPAN_BATCHES, ReadyBatch, SpanMode, SpanSettings,
-    Spanning, owner_of, spans_of,
+    ApiError, ErrorCode, SpanMode, SpanRange, SpanSettings, owner_of, spans_of,
 };
 
-use super::{Event, Ledger, tenant::conflict};
+pub(super) use self::next::SpanRoom;
+pub use self::past::Unread;
+use super::{Event, Ledger, Tenant};
 use crate::{
     proofs::Proved,
-    records::{Cause, JobRecord, KeptRecord, SpanPlan, SpanningRecord, Stage, Statement, put},
-    time::MILLISECOND,
+    records::{
+        Cause, JobRecord, KeptRecord, Reach, SpanPlan, SpanningRecord, Stage, Statement, put,
+    },
 };
 
-fn out_of_date(why: String) -> ApiError {
+#[derive(Clone, Copy, PartialEq)]
+enum Phase {
+    Off,
+    Idle,
+    /// The plan's witnesses are being copied into this upload.
+    Copying(Id),
+    /// The plan's job has this run.
+    Proving(Id),
+    /// A span is final, but the archive must move before it is published, or say which batches it has.
+    Ending,
+}
+
+fn out_of_date(why: impl std::fmt::Display) -> ApiError {
     ApiError::new(ErrorCode::Conflict, format!("{why}; read /v1/spans again"))
 }
 
@@ -24,185 +50,262 @@ pub(super) fn is_spans(name: &str) -> bool {
     owner_of(name) != name
 }
 
+fn has_failed(job: &JobRecord) -> bool {
+    matches!(job.stage, Stage::Failed(_))
+}
+
 impl Ledger {
-    /// What the tenant is shown.
-    pub fn spanning(&self, name: &str) -> Spanning {
-        let (series, tenant) = (spans_of(name), self.tenants.get(name));
-        let SpanningRecord { mode, next_batch, plan } =
-            tenant.map(|it| it.spanning.clone()).unwrap_or_default();
-        let latest = plan.map(|plan| LatestSpan {
-            span: plan.span,
-            batches: plan.range(),
-            job: self.job_of_plan(name, &plan).map(|job| self.status(&series, plan.span, job)),
-        });
-        let mut batches = Vec::from_iter(tenant.iter().flat_map(|tenant| {
-            tenant.kept.keys().copied().chain(tenant.live().map(|(_, batch, _)| batch))
-        }));
-        batches.sort_unstable();
-        let ready = batches.into_iter().filter_map(|batch| Some((batch, self.ready(name, batch)?)));
-        let ready = Vec::from_iter(ready.take(MAX_SPAN_BATCHES.into()));
-        let is_full =
-            ready.last().is_some_and(|(at, it)| self.is_full_after(name, *at, it.statement));
-        let show = |(batch, KeptRecord { statement, acknowledged_at, .. })| ReadyBatch {
-            batch,
-            circuit: statement.circuit,
-            witnesses: statement.witnesses,
-            waited_ms: self.now.saturating_sub(acknowledged_at) / MILLISECOND,
+    fn phase(&self, name: &str) -> Phase {
+        let (series, Some(tenant)) = (spans_of(name), self.tenants.get(name)) else {
+            return Phase::Off;
         };
-        let (next_span, ready) = (self.next_batch(&series), ready.into_iter().map(show).collect());
-        Spanning { mode, next_span, next_batch, latest, ready, is_full }
+        let span = self.next_batch(&series);
+        if let Some(run) = self.unarchived(&series, span).ok().and_then(JobRecord::run) {
+            Phase::Proving(run)
+        } else if let Some(&(upload, _)) = self.uploads_of(&series).first() {
+            Phase::Copying(upload)
+        } else if tenant.spanning.mode == SpanMode::Off {
+            Phase::Off
+        } else if span != tenant.spanning.reach().spans {
+            Phase::Ending
+        } else {
+            Phase::Idle
+        }
     }
 
     /// Setting the same mode again changes nothing.
     pub fn set_spans(&mut self, name: &str, SpanSettings { mode, from }: SpanSettings) {
-        self.settle_span(name);
         let tenant = self.tenant(name);
         if tenant.spanning.mode == mode {
             return;
         }
+        let reach = tenant.spanning.reach();
         if tenant.spanning.mode == SpanMode::Off {
+            let usual = match reach.batches {
+                0 if tenant.spanning.has_begun() => {
+                    tenant.spanning.next_batch.min(tenant.next_batch)
+                }
+                0 => tenant.next_batch,
+                end => end,
+            };
             // No batch is in two spans, but an earlier `from` may be taken back.
-            let SpanningRecord { next_batch, plan, .. } = &mut tenant.spanning;
-            let least = plan.as_ref().map_or(0, |plan| (plan.range().last + 1).min(*next_batch));
-            *next_batch = from.unwrap_or(tenant.next_batch).max(least);
+            tenant.spanning.next_batch = from.unwrap_or(usual).max(reach.batches);
+            tenant.passed_over = 0;
         }
-        tenant.spanning.mode = mode;
+        (tenant.spanning.mode, tenant.spanning.reach) = (mode, Some(reach));
         self.record_spanning(name);
         self.settle_span(name);
     }
 
+    /// Whether this span is acknowledged with these batches, and has not failed.
+    pub fn has_span(&self, name: &str, span: u64, batches: SpanRange) -> bool {
+        let plan = self.plan(name).filter(|it| (it.span, it.range()) == (span, batches));
+        plan.and_then(|plan| self.job_of_plan(name, plan)).is_some_and(|job| !has_failed(job))
+    }
+
     /// Whether a span may have this number, and start at this batch.
     pub fn may_plan(&self, name: &str, span: u64, first: u64) -> Result<(), ApiError> {
-        let Some(tenant) = self.tenants.get(name).filter(|it| it.spanning.mode != SpanMode::Off)
-        else {
-            return Err(ApiError::new(ErrorCode::Conflict, "spans are off for this tenant"));
-        };
-        let (series, SpanningRecord { next_batch, plan, .. }) = (spans_of(name), &tenant.spanning);
-        let next_span = self.next_batch(&series);
-        let is_open = |job: &JobRecord| !matches!(job.stage, Stage::Failed(_));
-        let unsettled = plan.as_ref().filter(|plan| {
-            plan.range().last >= *next_batch && self.job_of_plan(name, plan).is_some_and(is_open)
-        });
-        Err(out_of_date(if let Some(plan) = unsettled {
-            format!("span {} is under way", plan.span)
-        } else if span != next_span || self.unarchived(&series, span).is_ok_and(is_open) {
+        self.check_records(&spans_of(name))?;
+        let next_span = self.next_batch(&spans_of(name));
+        match self.phase(name) {
+            Phase::Idle => {}
+            Phase::Off => {
+                return Err(ApiError::new(ErrorCode::Conflict, "spans are off for this tenant"));
+            }
+            _ => return Err(out_of_date(format!("span {next_span} is under way"))),
+        }
+        let tenant = &self.tenants[name];
+        let uncovered = tenant.first_uncovered();
+        Err(out_of_date(if span != next_span {
             format!("span {span} is not the next, which is {next_span}")
-        } else if first < *next_batch {
+        } else if first < uncovered {
             format!("spans have passed batch {first}")
-        } else if let Some((kept, _)) = tenant.kept.range(*next_batch..first).next() {
-            format!("batch {kept} would be left out")
-        } else if first > tenant.next_batch {
-            format!("batch {} would be left out", tenant.next_batch)
+        } else if first > uncovered.min(tenant.next_batch) {
+            format!("batch {} would be left out", uncovered.min(tenant.next_batch))
         } else {
             return Ok(());
         }))
     }
 
-    /// Records the plan, unless it is the latest already. Its job is submitted afterwards.
-    pub fn plan_span(&mut self, name: &str, plan: SpanPlan) -> Result<(), ApiError> {
-        self.may_plan(name, plan.span, plan.first)?;
-        if plan.batches.len() > 1 {
-            if !self.is_intact(name, &plan) {
-                return Err(out_of_date("a batch of the span has changed".into()));
-            }
-            self.check_copy(name, plan.statement)?;
-        }
-        if self.tenant(name).spanning.plan.replace(plan.clone()) != Some(plan) {
-            self.record_spanning(name);
-        }
-        Ok(())
-    }
-
-    /// Makes a span of one batch, with that batch's own proof. `series` is [`spans_of`] the tenant.
-    pub fn adopt_span(&mut self, series: &str, span: u64, proof: &Proved) -> Result<(), ApiError> {
-        self.check_plan(series, span, proof.statement())?;
-        if !self.is_final(series, span) {
-            self.check_archive(series, span)?;
-            let job = JobRecord::blank(Some(proof.statement()), self.now, 0);
-            self.adopt(series, span, job, proof);
-        }
-        Ok(())
-    }
-
-    /// A span gets no job but that of its plan, since another call may have replaced the plan.
-    pub(super) fn check_plan(
+    /// The witnesses of each batch of a span that could be made now.
+    pub fn span_parts(
         &self,
         name: &str,
-        number: u64,
+        span: u64,
+        SpanRange { first, last }: SpanRange,
+    ) -> Result<Vec<KeptRecord>, ApiError> {
+        self.may_plan(name, span, first)?;
+        let mut parts = Vec::new();
+        for batch in first..=last {
+            parts.push(self.next_part(name, batch, &parts)?);
+        }
+        Ok(parts)
+    }
+
+    /// Records the plan of a span of several batches. Its upload is opened afterwards.
+    pub fn plan_span(&mut self, name: &str, plan: SpanPlan) -> Result<(), ApiError> {
+        self.check_parts(name, &plan)?;
+        self.tenant(name).spanning.set_plan(Some(plan));
+        self.record_spanning(name);
+        Ok(())
+    }
+
+    /// Makes a span of one batch, with that batch's own proof.
+    pub fn adopt_span(
+        &mut self,
+        name: &str,
+        span: u64,
+        batch: u64,
+        proof: &Proved,
+    ) -> Result<(), ApiError> {
+        let (series, statement) = (spans_of(name), proof.statement());
+        self.may_plan(name, span, batch)?;
+        self.check_archive(&series, span)?;
+        let plan = SpanPlan { span, statement, first: batch, batches: vec![statement.digest] };
+        self.tenant(name).spanning.set_plan(Some(plan));
+        self.record_spanning(name);
+        self.adopt(&series, span, JobRecord::blank(Some(statement), self.now, 0), proof);
+        Ok(())
+    }
+
+    /// A span gets an upload, or an earlier proof, only for a plan that could still be made.
+    pub(super) fn check_plan(
+        &self,
+        series: &str,
+        span: u64,
         statement: Statement,
     ) -> Result<(), ApiError> {
-        let plan = self.tenants.get(owner_of(name)).and_then(|it| it.spanning.plan.as_ref());
-        let is_planned = plan.is_some_and(|it| (it.span, it.statement) == (number, statement));
-        match !is_spans(name) || is_planned {
-            true => Ok(()),
-            false => Err(conflict(number, "of the spans has since been given other batches")),
+        let name = owner_of(series);
+        match self.plan(name).filter(|it| (it.span, it.statement) == (span, statement)) {
+            _ if name == series => Ok(()),
+            Some(plan) => self.check_parts(name, plan),
+            None => Err(out_of_date(format!("span {span} has since been given other batches"))),
         }
     }
 
-    /// The uploads that an earlier leader was filling with copies. Nobody could resume them.
-    pub(super) fn abandon_copies(&mut self) {
+    fn check_parts(&self, name: &str, plan: &SpanPlan) -> Result<(), ApiError> {
+        let parts = self.span_parts(name, plan.span, plan.range())?;
+        match parts.iter().map(|it| &it.statement.digest).eq(&plan.batches) {
+            true => Ok(()),
+            false => Err(out_of_date("a batch of the span has changed")),
+        }
+    }
+
+    /// Finishes the step in which the last leader stopped. Nobody could resume its copies.
+    pub(super) fn recover_spans(&mut self) {
         let copies = self.uploads.iter().filter(|(_, it)| is_spans(&it.record.tenant));
         Vec::from_iter(copies.map(|(&id, _)| id)).into_iter().for_each(|id| self.abandon(id));
+        self.settle_spans();
     }
 
     pub(super) fn settle_spans(&mut self) {
-        let is_spanning = |it: &super::Tenant| it.spanning.plan.is_some() || !it.kept.is_empty();
-        let tenants =
-            self.tenants.iter().filter(|(_, it)| it.unreadable.is_none() && is_spanning(it));
+        let tenants = self.tenants.iter().filter(|(name, it)| is_spans(name) || it.has_spans());
         for name in Vec::from_iter(tenants.map(|(name, _)| name.clone())) {
             self.settle_span(&name);
         }
     }
 
-    /// Does what follows from how the latest span stands. A new leader repeats what is left undone.
-    fn settle_span(&mut self, name: &str) {
-        let (series, spanning) = (spans_of(name), &self.tenant(name).spanning);
-        let (is_off, next_batch) = (spanning.mode == SpanMode::Off, spanning.next_batch);
-        if let Some(plan) = spanning.plan.clone() {
-            let job = self.job_of_plan(name, &plan);
-            if job.is_some_and(|job| job.proof().is_some()) && plan.range().last >= next_batch {
-                self.pass(name, &plan);
-            } else if let Some(run) = job.and_then(JobRecord::run)
-                && !self.is_intact(name, &plan)
-            {
+    /// Does all that follows from the records of this tenant, or of the one whose spans these are.
+    pub(super) fn settle_span(&mut self, changed: &str) {
+        let name = owner_of(changed);
+        if !self.tenants.get(name).is_some_and(|it| is_spans(changed) || it.has_spans()) {
+            return;
+        }
+        let series = spans_of(name);
+        if self.check_records(name).and(self.check_records(&series)).is_err() {
+            return;
+        }
+        self.forget_lost_span(name);
+        let spanning = &self.tenants[name].spanning;
+        let (is_off, span) = (spanning.mode == SpanMode::Off, spanning.reach().spans);
+        let (job, plan) = (self.unarchived(&series, span).ok(), self.plan(name));
+        let is_proved = |plan: &&SpanPlan| {
+            plan.span == span && self.job_of_plan(name, plan).is_some_and(|it| it.proof().is_some())
+        };
+        match self.phase(name) {
+            Phase::Copying(upload) if !self.is_intact(name) => {
+                self.abandon(upload);
+                self.settle_span(name);
+            }
+            Phase::Proving(run) if !self.is_intact(name) => {
                 self.fail(run, Cause::Cancelled.with("one of its batches no longer waits for it"));
             }
-            // Nothing would take its place.
-            let has_failed = |job: &JobRecord| matches!(job.stage, Stage::Failed(_));
-            if is_off && self.unarchived(&series, plan.span).is_ok_and(has_failed) {
-                drop(self.skip(&series, plan.span));
+            _ if job.is_some_and(|job| matches!(job.stage, Stage::Skipped)) => {
+                self.span_ended(name, span, None);
+            }
+            // Nothing would take its place. If the archive has no room yet, a later tick skips it.
+            _ if is_off && job.is_some_and(has_failed) => drop(self.skip(&series, span)),
+            _ => {
+                if let Some(plan) = plan.filter(is_proved).cloned() {
+                    self.span_ended(name, span, Some(plan));
+                }
             }
         }
         self.release_kept(name);
     }
 
-    /// The span is proved, so its batches need no proofs of their own.
-    fn pass(&mut self, name: &str, plan: &SpanPlan) {
-        for (batch, &digest) in (plan.first..).zip(&plan.batches) {
-            let is_covered = |job: &&JobRecord| {
-                !job.is_final() && job.statement.is_some_and(|it| it.digest == digest)
-            };
-            if let Some(job) = self.tenants[name].jobs.get(&batch).filter(is_covered).cloned() {
-                self.conclude(name, batch, job, Stage::Spanned(plan.span), Vec::new());
-            }
+    /// A restore from damaged records can lose a span that the record accounts for. The latest is
+    /// made again. Any other is skipped, so that the later ones are published.
+    fn forget_lost_span(&mut self, name: &str) {
+        let series = spans_of(name);
+        let (span, reach) = (self.next_batch(&series), self.tenants[name].spanning.reach());
+        if span >= reach.spans || self.is_final(&series, span) {
+            return;
         }
-        self.tenant(name).spanning.next_batch = plan.range().last + 1;
+        let Some(&SpanPlan { first, .. }) = self.plan(name).filter(|it| it.span == span) else {
+            return drop(self.skip(&series, span));
+        };
+        let tenant = self.tenant(name);
+        (tenant.spanning.next_batch, tenant.passed_over) = (first, 0);
+        tenant.spanning.reach = Some(Reach { spans: span, batches: first });
         self.record_spanning(name);
     }
 
-    /// Whether the batch is in a span that is being copied or proved.
-    pub(super) fn is_being_spanned(&self, name: &str, batch: u64) -> bool {
-        let plan = self.tenants[name].spanning.plan.as_ref();
-        plan.filter(|it| (it.first..=it.range().last).contains(&batch)).is_some_and(|plan| {
-            self.job_of_plan(name, plan).and_then(JobRecord::run).is_some()
-                || !self.uploads_of(&spans_of(name)).is_empty()
-        })
+    /// This span is final. If it is proved, it has these batches, which need no proofs of their own.
+    /// Nothing changes unless it is the first that the record does not account for.
+    pub fn span_ended(&mut self, name: &str, span: u64, proved: Option<SpanPlan>) {
+        let reach = self.tenant(name).spanning.reach();
+        if span != reach.spans {
+            return;
+        }
+        for (batch, &digest) in proved.iter().flat_map(|plan| (plan.first..).zip(&plan.batches)) {
+            let is_covered = |job: &&JobRecord| {
+                !job.is_final() && job.statement.is_some_and(|it| it.digest == digest)
+            };
+            if let Some(mut job) = self.tenants[name].jobs.get(&batch).filter(is_covered).cloned() {
+                // A restore can bring one back as failed, and a run has one result.
+                job.runs += u32::from(has_failed(&job));
+                self.end(name, batch, job, Stage::Spanned(span), Vec::new());
+            }
+        }
+        let batches = proved.as_ref().map_or(reach.batches, |plan| plan.range().last + 1);
+        self.tenant(name).refused = None;
+        let spanning = &mut self.tenant(name).spanning;
+        spanning.next_batch = spanning.next_batch.max(batches);
+        (spanning.plan, spanning.reach) = (proved, Some(Reach { spans: span + 1, batches }));
+        self.record_spanning(name);
+        self.settle_span(name);
     }
 
-    fn is_intact(&self, name: &str, plan: &SpanPlan) -> bool {
-        (plan.first..).zip(&plan.batches).all(|(batch, &digest)| {
-            self.ready(name, batch).is_some_and(|it| it.statement.digest == digest)
-        })
+    /// Whether each batch of the plan still has the plan's statement, and is proved or can be spanned.
+    fn is_intact(&self, name: &str) -> bool {
+        let tenant = &self.tenants[name];
+        let stands = |(batch, digest)| match tenant.jobs.get(&batch) {
+            Some(job) => {
+                let can_be_spanned = job.run().is_some() && self.is_left_to_span(name, batch);
+                job.statement.is_some_and(|it| it.digest == digest)
+                    && (job.proof().is_some() || can_be_spanned)
+            }
+            // It was proved when it was last here.
+            None => batch < tenant.floor,
+        };
+        let plan = self.plan(name).filter(|it| it.span == self.next_batch(&spans_of(name)));
+        tenant.spanning.mode != SpanMode::Off
+            && plan.is_some_and(|it| (it.first..).zip(it.batches.iter().copied()).all(stands))
+    }
+
+    fn plan(&self, name: &str) -> Option<&SpanPlan> {
+        self.tenants.get(name)?.spanning.plan.as_ref()
     }
 
     fn job_of_plan(&self, name: &str, plan: &SpanPlan) -> Option<&JobRecord> {
@@ -216,27 +319,8 @@ impl Ledger {
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use shardproof_circuit::Digest;
-
-    use super::*;
-    use crate::ledger::Limits;
-
-    #[test]
-    fn a_wrong_start_can_be_taken_back_as_far_as_the_last_span() {
-        let mut ledger =
-            Ledger::recover(0, Limits::default(), [0; 32], Default::default(), Default::default());
-        let start_at = |ledger: &mut Ledger, from| {
-            ledger.set_spans("eve", SpanSettings { mode: SpanMode::Off, from: None });
-            ledger.set_spans("eve", SpanSettings { mode: SpanMode::Both, from: Some(from) });
-            ledger.spanning("eve").next_batch
-        };
-        assert_eq!([100_000, 0].map(|from| start_at(&mut ledger, from)), [100_000, 0]);
-        let statement = Statement::new(Digest::default(), 2, &[]);
-        let plan = SpanPlan { span: 0, statement, first: 0, batches: vec![statement.digest; 2] };
-        ledger.tenant("eve").spanning.plan = Some(plan.clone());
-        ledger.pass("eve", &plan);
-        assert_eq!([100_000, 3, 0].map(|from| start_at(&mut ledger, from)), [100_000, 3, 2]);
+impl Tenant {
+    fn has_spans(&self) -> bool {
+        self.spanning.has_begun() || !self.kept.is_empty()
     }
 }

@@ -11,7 +11,7 @@ use shardproof_prover::CutKey;
 use shardproof_verifier::Fr;
 use shardproof_writes::Write;
 
-use super::{Event, Ledger, tenant::conflict};
+use super::{Event, Ledger, spans::is_spans, tenant::conflict};
 use crate::{
     keys::SliceRef,
     proofs::Proved,
@@ -128,6 +128,7 @@ impl Ledger {
         prior: &Prior,
     ) -> Result<Option<Id>, ApiError> {
         check_shape(&*self.circuit(tenant, statement.circuit)?, statement.witnesses, public.len())?;
+        self.check_plan(tenant, batch, statement)?;
         let allowance = deadline_s.unwrap_or(u64::MAX).min(self.limits.deadline) * SECOND;
         let record = UploadRecord { tenant: tenant.into(), batch, statement, allowance };
         // This may be a try from before the cancel that arrives late. Nobody submits its upload then.
@@ -230,10 +231,12 @@ impl Ledger {
         })?;
         let failed = self.tenant(tenant).jobs.get(&batch).cloned();
         let inputs = self.uploads.get(&id).and_then(|open| open.inputs);
-        // If the store lost a slice, sending the same witness again is the remedy.
+        // If the store lost a slice, sending the same witness again is the remedy. A failed span
+        // is always made again.
         let is_repeated = |job: &JobRecord| {
             let is_same = job.witness.as_ref().is_some_and(|witness| witness.digest == digest);
             job.states(statement)
+                && !is_spans(tenant)
                 && (is_same || inputs.is_some() && job.inputs == inputs)
                 && !matches!(&job.stage, Stage::Failed(f) if f.cause == Cause::WitnessLost)
         };
@@ -283,7 +286,6 @@ impl Ledger {
     fn needs_no_witness(&mut self, upload: &UploadRecord, prior: &Prior) -> Result<bool, ApiError> {
         let UploadRecord { ref tenant, batch, statement, allowance } = *upload;
         self.check_window(tenant, batch)?;
-        self.check_plan(tenant, batch, statement)?;
         let known = match batch < self.floor(tenant) {
             true => Some(prior.job.as_ref().ok_or_else(moved_on)?),
             false => self.tenant(tenant).jobs.get(&batch),

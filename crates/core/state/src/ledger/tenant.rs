@@ -13,7 +13,9 @@ use shardproof_protocol::{
 
 use super::KeySize;
 use crate::{
-    records::{CalculatorRecord, Cut, JobRecord, KeptRecord, SpanningRecord, TenantRecords},
+    records::{
+        CalculatorRecord, Cut, JobRecord, KeptRecord, SpanningRecord, Statement, TenantRecords,
+    },
     time::Time,
 };
 
@@ -32,6 +34,10 @@ pub struct Tenant {
     pub jobs: BTreeMap<u64, JobRecord>,
     pub kept: BTreeMap<u64, KeptRecord>,
     pub spanning: SpanningRecord,
+    /// No span can cover the batches from the spans' next up to this one. Each term finds that anew.
+    pub passed_over: u64,
+    /// The batch that was last refused for want of room.
+    pub refused: Option<(u64, Statement)>,
     /// The first batch that is not archived.
     pub floor: u64,
     /// The first batch that is neither published nor skipped.
@@ -70,6 +76,8 @@ impl Tenant {
             jobs,
             kept,
             spanning,
+            passed_over: 0,
+            refused: None,
             floor,
             next_batch: floor,
             unreadable,

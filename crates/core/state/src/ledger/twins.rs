@@ -60,7 +60,10 @@ impl Ledger {
             promoted.extend(first.map(|(run, batch, _)| (name.clone(), batch, run)));
         }
         for (tenant, batch, run) in promoted {
-            self.promote(JobName { tenant, batch, run });
+            // A span has ended if one of its batches has just failed.
+            if self.live.contains_key(&run) {
+                self.promote(JobName { tenant, batch, run });
+            }
         }
     }
 

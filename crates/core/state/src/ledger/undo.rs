@@ -1,9 +1,10 @@
 //! A tenant's call that panics is undone, so a bug that one tenant can reach ends no term.
 //!
 //! The ledger acts only through its events, and a call touches no other tenant's jobs. So putting
-//! back that tenant, the shared indexes and the length of the queue of events undoes all of it.
+//! back that tenant and its spans, the shared indexes and the length of the queue of events undoes
+//! all of it.
 
-use shardproof_protocol::api::{ApiError, ErrorCode};
+use shardproof_protocol::api::{ApiError, ErrorCode, owner_of, spans_of};
 
 use super::Ledger;
 use crate::panics::{Panic, contain};
@@ -19,18 +20,25 @@ impl Ledger {
     ) -> Answer<T> {
         self.check_writer(name)?;
         self.check_records(name)?;
-        let (tenant, events) = (self.tenant(name).clone(), self.events.len());
+        self.tenant(name);
+        let (owner, events) = (owner_of(name), self.events.len());
+        let tenants =
+            [owner.into(), spans_of(owner)].map(|it| (self.tenants.get(&it).cloned(), it));
         let shared = (self.circuits.clone(), self.admitted.clone(), self.counts.clone());
-        let own = self.uploads.iter().filter(|(_, upload)| upload.record.tenant == name);
+        let own = self.uploads.iter().filter(|(_, it)| owner_of(&it.record.tenant) == owner);
         let uploads = Vec::from_iter(own.map(|(&id, upload)| (id, upload.clone())));
         contain(|| call(self)).unwrap_or_else(|panic| {
             (self.circuits, self.admitted, self.counts) = shared;
             // These grow with the backlog, so no call may pay for a copy of them.
-            self.uploads.retain(|_, upload| upload.record.tenant != name);
+            self.uploads.retain(|_, upload| owner_of(&upload.record.tenant) != owner);
             self.uploads.extend(uploads);
-            self.live.retain(|_, (owner, _)| owner != name);
-            self.live.extend(tenant.live().map(|(run, batch, _)| (run, (name.into(), batch))));
-            *self.tenant(name) = tenant;
+            self.live.retain(|_, (name, _)| owner_of(name) != owner);
+            for (tenant, name) in tenants {
+                let live = tenant.iter().flat_map(|tenant| tenant.live());
+                self.live.extend(live.map(|(run, batch, _)| (run, (name.clone(), batch))));
+                self.tenants.remove(&name);
+                self.tenants.extend(tenant.map(|tenant| (name, tenant)));
+            }
             self.events.truncate(events);
             Err(refusal(name, &panic))
         })

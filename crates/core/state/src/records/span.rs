@@ -7,7 +7,7 @@ use shardproof_protocol::{
     api::{SpanMode, SpanRange},
 };
 
-use super::{Statement, Stored};
+use super::{Statement, Stored, receipt::none_at_the_end};
 use crate::time::Time;
 
 /// The witnesses of a batch, for its span. It is recorded once the batch has its own proof, since
@@ -51,18 +51,47 @@ impl SpanPlan {
     }
 }
 
+/// The final spans that a [`SpanningRecord`] accounts for.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reach {
+    /// How many they are.
+    pub spans: u64,
+    /// The first batch after those of the proved ones, or zero.
+    pub batches: u64,
+}
+
 /// How far a tenant's spans have come.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct SpanningRecord {
     /// As the tenant set it.
     pub mode: SpanMode,
-    /// The first batch after those of the proved spans.
+    /// The first batch after those of the proved spans, or the later start that the tenant chose.
     pub next_batch: u64,
-    /// Of the latest span.
+    /// Of the latest span, unless that is skipped.
     pub plan: Option<SpanPlan>,
+    /// Format 8 has none. Read it through [`Self::reach`].
+    #[serde(deserialize_with = "none_at_the_end", skip_serializing_if = "Option::is_none")]
+    pub reach: Option<Reach>,
 }
 
 impl SpanningRecord {
+    /// A record of format 8 accounts for the spans before its plan's.
+    pub fn reach(&self) -> Reach {
+        let before =
+            |it: &SpanPlan| Reach { spans: it.span, batches: it.first.min(self.next_batch) };
+        self.reach.or(self.plan.as_ref().map(before)).unwrap_or_default()
+    }
+
+    /// Replaces the plan, and keeps the reach.
+    pub fn set_plan(&mut self, plan: Option<SpanPlan>) {
+        (self.reach, self.plan) = (Some(self.reach()), plan);
+    }
+
+    /// Whether spans have ever been on.
+    pub fn has_begun(&self) -> bool {
+        *self != Self::default()
+    }
+
     /// Its key in the metadata store.
     pub fn key(tenant: &str) -> String {
         format!("spanning/{tenant}")

@@ -28,14 +28,13 @@ async fn set_spans(
     Tenant(tenant): Tenant,
     JsonBody(settings, _memory): JsonBody<SpanSettings>,
 ) -> Answer<Json<Spanning>> {
-    let leader = api.node.leader()?;
-    leader.set_spans(&tenant, settings).await?;
-    Ok(Json(leader.spanning(&tenant).await?))
+    Ok(Json(api.node.leader()?.set_spans(&tenant, settings).await?))
 }
 
 /// Have consecutive batches proved as one span
 ///
-/// Its number must be `next_span`, and its batches must be ready and have one circuit. It replaces
+/// Its number must be `next_span`, it must start where `next` does, and its batches must be ready
+/// and have one circuit. Otherwise the answer is `conflict`. It replaces
 /// a span of that number which has failed. A span of one batch takes that batch's own proof, and so
 /// needs no witness. If that batch waits for a span, the call only starts its own proof.
 #[utoipa::path(put, path = "/v1/spans/{span}", tag = "spans",

@@ -7,12 +7,16 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use futures::FutureExt;
+use shardproof_protocol::api::{ApiError, ErrorCode};
 use tokio::sync::watch;
 
 /// Work is given up once nobody has waited for it for so long.
 const GRACE: Duration = Duration::from_secs(5);
 
-pub struct Errands<K, T>(Arc<Mutex<HashMap<K, watch::Sender<Option<T>>>>>);
+type Answer<T> = Result<T, ApiError>;
+type Errand<T> = watch::Sender<Option<Answer<T>>>;
+
+pub struct Errands<K, T>(Arc<Mutex<HashMap<K, Errand<T>>>>);
 
 impl<K, T> Default for Errands<K, T> {
     fn default() -> Self {
@@ -21,16 +25,37 @@ impl<K, T> Default for Errands<K, T> {
 }
 
 impl<K: Clone + Eq + Hash + Send + 'static, T: Clone + Send + Sync + 'static> Errands<K, T> {
-    /// The result of `work`, or of that which is under way with this name. `None` if it was given up
-    /// just then, or panicked.
-    pub async fn run(&self, name: K, work: impl Future<Output = T> + Send + 'static) -> Option<T> {
+    /// The result of `work`, or of that which is under way with this name.
+    pub async fn run(
+        &self,
+        name: K,
+        work: impl Future<Output = Answer<T>> + Send + 'static,
+    ) -> Answer<T> {
+        self.join(name, work, GRACE).await
+    }
+
+    /// The same for work that is worth finishing even if nobody waits.
+    pub async fn finish(
+        &self,
+        name: K,
+        work: impl Future<Output = Answer<T>> + Send + 'static,
+    ) -> Answer<T> {
+        self.join(name, work, Duration::MAX).await
+    }
+
+    async fn join(
+        &self,
+        name: K,
+        work: impl Future<Output = Answer<T>> + Send + 'static,
+        grace: Duration,
+    ) -> Answer<T> {
         let start = |name: &K| {
             let (all, name, result) = (self.0.clone(), name.clone(), watch::Sender::new(None));
             let kept = result.clone();
             tokio::spawn(async move {
                 let done = tokio::select! {
                     done = std::panic::AssertUnwindSafe(work).catch_unwind() => done.ok(),
-                    () = deserted(&result) => None,
+                    () = deserted(&result, grace) => None,
                 };
                 all.lock().expect("no holder panics").remove(&name);
                 result.send_replace(done);
@@ -44,14 +69,18 @@ impl<K: Clone + Eq + Hash + Send + 'static, T: Clone + Send + Sync + 'static> Er
             .entry(name)
             .or_insert_with_key(start)
             .subscribe();
-        result.wait_for(Option::is_some).await.ok()?.clone()
+        let done = result.wait_for(Option::is_some).await.ok().and_then(|it| it.clone());
+        // It was given up just then, or it panicked.
+        done.unwrap_or_else(|| {
+            Err(ApiError::new(ErrorCode::Unavailable, "call again").retry_after(200))
+        })
     }
 }
 
-async fn deserted<T>(result: &watch::Sender<T>) {
+async fn deserted<T>(result: &watch::Sender<T>, grace: Duration) {
     loop {
         result.closed().await;
-        tokio::time::sleep(GRACE).await;
+        tokio::time::sleep(grace).await;
         if result.is_closed() {
             return;
         }
@@ -67,11 +96,11 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_repeated_call_joins_the_work_unless_that_was_deserted() {
         let errands = Errands::default();
-        let call = |number| errands.run("batch", sleep(10 * GRACE).map(move |()| number));
+        let call = |number| errands.run("batch", sleep(10 * GRACE).map(move |()| Ok(number)));
         for (pause, answered_by) in [(GRACE / 2, 1), (2 * GRACE, 2)] {
             timeout(2 * GRACE, call(1)).await.unwrap_err();
             sleep(pause).await;
-            assert_eq!(call(2).await, Some(answered_by));
+            assert_eq!(call(2).await, Ok(answered_by));
         }
     }
 }

@@ -4,14 +4,12 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::{StreamExt, TryFutureExt, future::ready, stream};
+use futures::{StreamExt, future::ready, stream};
 use shardproof_calculator::{Error, Input, MAX_BYTES};
 use shardproof_circuit::{Digest, Witness};
 use shardproof_coordinator::records::{CalculatorRecord, Statement};
 use shardproof_coordinator::{Leader, Opened, ledger::UploadInfo};
-use shardproof_protocol::api::{
-    ApiError, CalculatorInfo, CircuitInfo, ErrorCode, JobStatus, SlicedWitness,
-};
+use shardproof_protocol::api::{ApiError, CalculatorInfo, CircuitInfo, JobStatus, SlicedWitness};
 use shardproof_prover::CutKey;
 use shardproof_slicing::{Stop, blocking};
 use shardproof_verifier::{Fr, parse_public};
@@ -19,7 +17,7 @@ use shardproof_verifier::{Fr, parse_public};
 use super::calculators::refusal;
 use super::lots::Stated;
 use super::plain::{first_flaw, outgrown, shard};
-use super::submission::{pushed_out, uncalculated};
+use super::submission::uncalculated;
 use super::unstated::Unstated;
 use super::upload::Upload;
 use super::{Incoming, Intake, bad_request, discard};
@@ -89,8 +87,7 @@ impl Intake {
             let _held = held;
             intake.calculate(leader, call, key, record, inputs).await
         };
-        let given_up = || Err(ApiError::new(ErrorCode::Unavailable, "call again").retry_after(200));
-        self.errands.run(name, work).await.unwrap_or_else(given_up)
+        self.errands.run(name, work).await
     }
 
     async fn calculate(
@@ -147,14 +144,7 @@ impl Intake {
             Opened::Job(job) => return Ok(*job),
             Opened::Upload(id) => id,
         };
-        let upload = self.track(leader, tenant, id, info);
-        self.forget(id);
-        let job =
-            fill(upload.clone()).and_then(|sliced| self.submit(&upload, public, sliced)).await;
-        if job.is_err() {
-            upload.leader.abandon(id).await?;
-        }
-        job.map_err(pushed_out)
+        self.fill_unseen(self.track(leader, tenant, id, info), public, fill).await
     }
 }
 

@@ -24,6 +24,7 @@ mod setups;
 mod spans;
 mod spool;
 mod submission;
+mod unseen;
 mod unstated;
 mod upload;
 mod window;
@@ -86,8 +87,8 @@ pub struct Intake {
     pub allowances: Arc<Allowances>,
     node: Node,
     calculators: Arc<calculators::Calculators>,
-    errands: errands::Errands<inputs::Call, Result<JobStatus, ApiError>>,
-    spans: errands::Errands<spans::Call, Result<(), ApiError>>,
+    errands: errands::Errands<inputs::Call, JobStatus>,
+    spans: errands::Errands<spans::Call, ()>,
     expiry: Duration,
     spools: Spools,
     window: Arc<Window>,

@@ -7,22 +7,19 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::ready;
-use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use shardproof_circuit::Digest;
 use shardproof_coordinator::keys::{self, SliceRef, slice_origin};
 use shardproof_coordinator::records::{KeptRecord, Manifest, SpanPlan, Statement};
 use shardproof_coordinator::{Leader, Opened, ledger::UploadInfo, storing::StoredValue};
 use shardproof_protocol::Id;
 use shardproof_protocol::api::{
-    ApiError, CircuitInfo, ErrorCode, MAX_SPAN_BATCHES, SliceName, SlicedWitness, SpanRange,
-    spans_of,
+    ApiError, ErrorCode, MAX_SPAN_BATCHES, SliceName, SlicedWitness, SpanRange, spans_of,
 };
 use shardproof_slicing::{Slice, Stop};
 use shardproof_store::part_key;
 use shardproof_verifier::parse_public;
 
-use super::submission::pushed_out;
 use super::upload::Upload;
 use super::{Intake, bad_request, store_error, unless_lost};
 
@@ -47,7 +44,7 @@ struct Source {
 }
 
 impl Intake {
-    /// Returns once the span is acknowledged.
+    /// Returns once the span is acknowledged. Its copy goes on if the caller hangs up.
     pub async fn submit_span(
         self: &Arc<Self>,
         tenant: String,
@@ -58,35 +55,28 @@ impl Intake {
             return Err(bad_request(format!("a span has 1 to {MAX_SPAN_BATCHES} batches")));
         }
         let leader = self.node.leader()?;
-        let latest = leader.spanning(&tenant).await?.latest;
-        if latest.is_some_and(|it| (it.span, it.batches) == (span, range) && it.job.is_some()) {
-            return Ok(());
+        let made = if first == last {
+            leader.span_alone(&tenant, span, first).await
+        } else {
+            let (intake, leader, tenant) = (self.clone(), leader.clone(), tenant.clone());
+            let call = Call { epoch: leader.epoch, tenant, span, first, last };
+            self.spans.finish(call.clone(), async move { intake.join(leader, call).await }).await
+        };
+        match made {
+            // The ledger refuses a call that is repeated.
+            Err(refusal) if refusal.code == ErrorCode::Conflict => {
+                leader.has_span(&tenant, span, range).await?.then_some(()).ok_or(refusal)
+            }
+            made => made,
         }
-        if first == last {
-            return leader.span_alone(&tenant, span, first).await;
-        }
-        let (intake, call) =
-            (self.clone(), Call { epoch: leader.epoch, tenant, span, first, last });
-        let given_up = || Err(ApiError::new(ErrorCode::Unavailable, "call again").retry_after(200));
-        let (name, work) = (call.clone(), async move { intake.join(leader, call).await });
-        self.spans.run(name, work).await.unwrap_or_else(given_up)
     }
 
     async fn join(&self, leader: Leader, call: Call) -> Result<(), ApiError> {
         let Call { ref tenant, span, first, last, .. } = call;
         let parts = leader.parts(tenant, span, SpanRange { first, last }).await?;
         let circuit = parts[0].statement.circuit;
-        if parts.iter().any(|part| part.statement.circuit != circuit) {
-            return Err(bad_request("a span's batches must have one circuit"));
-        }
         let key = leader.circuit(tenant, circuit).await?;
-        let most = CircuitInfo::new(circuit, Digest::default(), &key).max_witnesses;
-        let count: u32 = parts.iter().map(|part| u32::from(part.statement.witnesses)).sum();
-        if count > most.into() {
-            let message =
-                format!("a proof of this circuit has at most {most} witnesses, not {count}");
-            return Err(bad_request(message));
-        }
+        let count = parts.iter().map(|part| part.statement.witnesses).sum();
 
         let numbered = Vec::from_iter((first..).zip(parts.clone()));
         let manifests =
@@ -94,7 +84,7 @@ impl Intake {
         let manifests: Vec<_> = manifests.buffered(READS_AT_ONCE).try_collect().await?;
         let public = Vec::from_iter(manifests.iter().flat_map(|it| &it.public).cloned());
         let public = parse_public(&public).map_err(store_error)?;
-        let statement = Statement::new(circuit, count as u16, &public);
+        let statement = Statement::new(circuit, count, &public);
         let batches = parts.iter().map(|part| part.statement.digest).collect();
         leader.plan_span(tenant, SpanPlan { span, statement, first, batches }).await?;
 
@@ -104,15 +94,9 @@ impl Intake {
         else {
             return Ok(());
         };
-        let upload = self.track(leader, &series, id, info);
-        // Nobody has been told the id, so nobody could resume.
-        self.forget(id);
-        let copied = copy(&upload, tenant, sources(first, &parts, manifests)).await;
-        let job = ready(copied).and_then(|sliced| self.submit(&upload, public, sliced)).await;
-        if job.is_err() {
-            upload.leader.abandon(id).await?;
-        }
-        job.map(drop).map_err(pushed_out)
+        let all = sources(first, &parts, manifests);
+        let fill = |upload| async move { copy(&upload, tenant, all).await };
+        self.fill_unseen(self.track(leader, &series, id, info), public, fill).await.map(drop)
     }
 }
 

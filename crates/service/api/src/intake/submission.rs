@@ -103,6 +103,19 @@ impl Intake {
         self.submit(upload, parse_public(&public).map_err(bad_request)?, witness).await
     }
 
+    /// Fills and submits an upload that nobody is told of. Nobody could resume or delete it, so it
+    /// is abandoned if this fails or is dropped.
+    pub(super) async fn fill_unseen<F: Future<Output = Result<SlicedWitness, ApiError>>>(
+        &self,
+        upload: Upload,
+        public: Vec<Fr>,
+        fill: impl FnOnce(Upload) -> F,
+    ) -> Result<JobStatus, ApiError> {
+        self.forget(upload.id);
+        let work = async { self.submit(&upload, public, fill(upload.clone()).await?).await };
+        super::unseen::attend(&upload, work).await.map_err(pushed_out)
+    }
+
     /// The one way to an acknowledgement, and it leads past every slice being durable.
     pub(super) async fn submit(
         &self,

@@ -1,4 +1,4 @@
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -6,13 +6,12 @@ use serde_json::json;
 use shardproof_circuit::Digest;
 use shardproof_client::{Client, Error};
 use shardproof_protocol::api::{
-    ApiError, ErrorCode, JobState, JobStatus, LatestSpan, MAX_SPAN_BATCHES, SpanMode, SpanRange,
-    SpanSettings, Spanning,
+    ErrorCode, JobStatus, LatestSpan, MAX_SPAN_BATCHES, SpanMode, SpanRange, SpanSettings, Spanning,
 };
 
 use crate::output::{Outcome, Output};
 use crate::service::Service;
-use crate::spans::{Rule, Run, most_witnesses};
+use crate::spans::{Rule, Step};
 
 const PERIOD: Duration = Duration::from_millis(250);
 
@@ -33,7 +32,8 @@ pub struct Args {
     /// Give a batch no proof of its own. It waits for its span, and then its state is `spanned`.
     #[arg(long)]
     only: bool,
-    /// The batch to start at, if spans were off [default: the first that is not published].
+    /// The batch to start at, if spans were off [default: where they stopped, or at first the first
+    /// batch that is not published].
     #[arg(long, value_name = "BATCH")]
     from: Option<u64>,
     /// End a span before this batch, and stop once that is proved. The service still keeps later batches.
@@ -61,8 +61,14 @@ pub fn run(args: Args, output: Output) -> Result<Outcome> {
             return output.yes(state, "spans are off");
         }
         tracing::info!("spans go on from batch {}", state.next_batch);
-        let (unreported, circuits) = (state.next_batch, BTreeMap::new());
-        let mut spanner = Spanner { client, rule, output, unreported, circuits, ended_at: None };
+        if let Some(from) = from.filter(|&from| from != state.next_batch) {
+            tracing::warn!(
+                "spans do not start at batch {from}: --from holds only after `span --off`, and never \
+                 goes back into a proved span"
+            );
+        }
+        let (unreported, circuits) = (state.next_batch, BTreeSet::new());
+        let mut spanner = Spanner { client, rule, output, unreported, circuits };
         let mut said = String::new();
         loop {
             match spanner.step().await {
@@ -80,11 +86,13 @@ pub fn run(args: Args, output: Output) -> Result<Outcome> {
     })
 }
 
-/// After a conflict the service is not as it was read, and the next step reads it again.
+/// After a conflict, or if a batch or circuit is gone, the service is not as it was read. The next
+/// step reads it again.
 fn is_passing(error: &anyhow::Error) -> bool {
+    let is_outdated = |code| matches!(code, ErrorCode::Conflict | ErrorCode::NotFound);
     error.downcast_ref::<Error>().is_some_and(|error| {
         matches!(error, Error::Unreachable(_))
-            || error.code().is_some_and(|it| it.is_transient() || it == ErrorCode::Conflict)
+            || error.code().is_some_and(|it| it.is_transient() || is_outdated(it))
     })
 }
 
@@ -94,74 +102,39 @@ struct Spanner {
     output: Output,
     /// The first batch whose span is news.
     unreported: u64,
-    /// The most witnesses of a span, for each circuit so far.
-    circuits: BTreeMap<Digest, u32>,
-    /// A batch that had its proof at the last step. If it is not ready now, it was not kept.
-    ended_at: Option<u64>,
+    /// Those whose slots have been looked at.
+    circuits: BTreeSet<Digest>,
 }
 
 impl Spanner {
     /// Submits the next span, if it is due.
     async fn step(&mut self) -> Result<Option<Outcome>> {
-        let (ended_at, state) = (self.ended_at.take(), self.client.spanning().await?);
+        let state = self.client.spanning().await?;
         if state.mode == SpanMode::Off {
             return self.output.no(state, "spans have been turned off").map(Some);
         }
-        if self.is_under_way(&state) {
-            return Ok(None);
+        self.report(&state);
+        if let Some(ready) = state.ready.first() {
+            self.check_slots(ready.circuit).await?;
         }
-        let mut first = state.next_batch;
-        let circuit = loop {
-            if first >= self.rule.until {
-                return Ok(Some(Outcome::Yes));
-            }
-            if let Some(ready) = state.ready.iter().find(|it| it.batch == first) {
-                break ready.circuit;
-            }
-            match self.status(first).await?.map(|job| job.state) {
-                Some(JobState::Skipped | JobState::Spanned) => first += 1,
-                Some(JobState::Published) if ended_at == Some(first) => {
-                    tracing::warn!("batch {first} was not kept, so it is a span by itself");
-                    return self.submit(&state, SpanRange { first, last: first }).await;
-                }
-                other => {
-                    self.ended_at = Some(first).filter(|_| other == Some(JobState::Published));
-                    return Ok(None);
-                }
-            }
-        };
-        let run = self.rule.run_from(&state, first, self.most_witnesses(circuit).await?);
-        let Run { batches, is_due } = run.expect("its first batch is ready");
-        let next = batches.last + 1;
-        let is_ended = is_due
-            || ended_at == Some(next)
-            || self.status(next).await?.is_some_and(|job| match job.state {
-                JobState::Failed | JobState::Skipped | JobState::Spanned => true,
-                JobState::Queued | JobState::Proving => job.circuit != Some(circuit),
-                JobState::Proved | JobState::Published => {
-                    self.ended_at = Some(next);
-                    false
-                }
-            });
-        if is_ended { self.submit(&state, batches).await } else { Ok(None) }
+        match self.rule.step(state.next, &state.ready) {
+            _ if state.next_batch >= self.rule.until => Ok(Some(Outcome::Yes)),
+            Step::Stop => Ok(Some(Outcome::Yes)),
+            Step::Wait => Ok(None),
+            Step::Submit(batches) => self.submit(&state, batches).await,
+        }
     }
 
     /// Reports the latest span, once it is proved.
-    fn is_under_way(&mut self, state: &Spanning) -> bool {
-        let Some(LatestSpan { span, batches: SpanRange { first, last }, job }) = &state.latest
-        else {
-            return false;
-        };
-        if *last >= state.next_batch {
-            return job.as_ref().is_some_and(|job| job.state != JobState::Failed);
-        }
-        if *last >= self.unreported {
+    fn report(&mut self, state: &Spanning) {
+        if let Some(LatestSpan { span, batches: SpanRange { first, last }, .. }) = state.latest
+            && (self.unreported..state.next_batch).contains(&last)
+        {
             self.unreported = last + 1;
             let json = json!({ "span": span, "first": first, "last": last });
             // Spans matter more than a closed pipe.
             drop(self.output.yes(json, format!("span {span} proves batches {first} to {last}")));
         }
-        false
     }
 
     async fn submit(&self, state: &Spanning, batches: SpanRange) -> Result<Option<Outcome>> {
@@ -173,6 +146,9 @@ impl Spanner {
             );
         }
         let (span, first) = (state.next_span, batches.first);
+        if state.ready.iter().all(|it| it.batch != first) {
+            tracing::warn!("batch {first} was not kept, so it is a span by itself");
+        }
         match self.client.submit_span(span, batches).await {
             // The circuit takes no new job, as when its setup is replaced.
             Err(error) if error.code() == Some(ErrorCode::Forbidden) && batches.last > first => {
@@ -184,30 +160,18 @@ impl Spanner {
         Ok(None)
     }
 
-    async fn status(&self, batch: u64) -> Result<Option<JobStatus>, Error> {
-        match self.client.status(batch).await {
-            Err(error) if error.code() == Some(ErrorCode::NotFound) => Ok(None),
-            job => job.map(Some),
-        }
-    }
-
-    async fn most_witnesses(&mut self, circuit: Digest) -> Result<u32, Error> {
-        if let Some(&most) = self.circuits.get(&circuit) {
-            return Ok(most);
-        }
-        let info = self.client.circuits().await?.into_iter().find(|info| info.id == circuit);
-        let unlisted =
-            || ApiError::new(ErrorCode::Unavailable, format!("circuit {circuit} is not listed"));
-        let info = info.ok_or_else(unlisted)?;
-        if info.slots < self.rule.size {
+    async fn check_slots(&mut self, circuit: Digest) -> Result<(), Error> {
+        if !self.circuits.contains(&circuit)
+            && let Some(info) = self.client.circuits().await?.iter().find(|it| it.id == circuit)
+            && self.circuits.insert(circuit)
+            && info.slots < self.rule.size
+        {
             tracing::warn!(
                 "circuit {circuit} has {} slots, and each further witness of a span costs more gas: \
                  register it with --witnesses",
                 info.slots
             );
         }
-        let most = most_witnesses(info.max_witnesses, info.public_inputs);
-        self.circuits.insert(circuit, most);
-        Ok(most)
+        Ok(())
     }
 }

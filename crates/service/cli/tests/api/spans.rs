@@ -1,5 +1,7 @@
 //! `shardproof span`, and what the service keeps for it.
 
+mod going_on;
+
 use std::fs;
 use std::time::Duration;
 

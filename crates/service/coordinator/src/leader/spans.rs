@@ -1,5 +1,7 @@
 //! A tenant's calls on its spans.
 
+mod past;
+
 use shardproof_protocol::Id;
 use shardproof_protocol::api::{
     ApiError, ErrorCode, JobState, SpanRange, SpanSettings, Spanning, spans_of,
@@ -9,43 +11,50 @@ use shardproof_store::Sealed;
 use super::{Leader, Result, jobs::statement_of};
 use crate::{
     ledger::Ledger,
-    records::{KeptRecord, SpanPlan, key},
+    records::{KeptRecord, SpanPlan, SpanningRecord, key},
 };
 
 impl Leader {
-    /// How far the tenant's spans have come.
+    /// How far the tenant's spans have come. A mark holds all that it shows.
     pub async fn spanning(&self, tenant: &str) -> Result<Spanning> {
-        let (spanning, series) =
-            (self.read(tenant, |l, t| Ok(l.spanning(t))).await?, spans_of(tenant));
-        self.show(key::job(&series, 0)..=key::job(&series, u64::MAX)).await.and(Ok(spanning))
+        self.read_past(tenant).await?;
+        self.show_spanning(tenant).await
     }
 
-    /// Returns once the settings are durable.
-    pub async fn set_spans(&self, tenant: &str, settings: SpanSettings) -> Result<()> {
-        let set = move |l: &mut Ledger, t: &str| {
-            l.set_spans(t, settings);
-            Ok(())
-        };
-        self.apply(tenant, set).await?;
-        self.marked(Sealed::await_mark).await
+    async fn show_spanning(&self, tenant: &str) -> Result<Spanning> {
+        let spanning = self.read(tenant, |l, t| Ok(l.spanning(t))).await?;
+        let (jobs, record) = (
+            |name: &str| key::job(name, 0)..=key::job(name, u64::MAX),
+            SpanningRecord::key(tenant),
+        );
+        for keys in [jobs(&spans_of(tenant)), jobs(tenant), record.clone()..=record] {
+            self.show(keys).await?;
+        }
+        Ok(spanning)
     }
 
-    /// The witnesses of each batch of a span that could be made now.
+    /// Returns once the settings are durable. It needs no archive, so it can step over a lost record.
+    pub async fn set_spans(&self, tenant: &str, settings: SpanSettings) -> Result<Spanning> {
+        self.note(tenant, move |l, t| l.set_spans(t, settings)).await?;
+        self.marked(Sealed::await_mark).await?;
+        drop(self.read_past(tenant).await);
+        self.show_spanning(tenant).await
+    }
+
+    /// See [`Ledger::has_span`].
+    pub async fn has_span(&self, tenant: &str, span: u64, range: SpanRange) -> Result<bool> {
+        self.read(tenant, move |l, t| Ok(l.has_span(t, span, range))).await
+    }
+
+    /// See [`Ledger::span_parts`].
     pub async fn parts(
         &self,
         tenant: &str,
         span: u64,
         range: SpanRange,
     ) -> Result<Vec<KeptRecord>> {
-        let parts = move |l: &Ledger, t: &str| {
-            l.may_plan(t, span, range.first)?;
-            let part = |batch| {
-                let why = format!("the service holds no witness of batch {batch} for a span");
-                l.ready(t, batch).ok_or_else(|| ApiError::new(ErrorCode::Conflict, why))
-            };
-            (range.first..=range.last).map(part).collect()
-        };
-        self.read(tenant, parts).await
+        self.read_past(tenant).await?;
+        self.read(tenant, move |l, t| l.span_parts(t, span, range)).await
     }
 
     /// Must come before the span's upload is opened.
@@ -55,15 +64,12 @@ impl Leader {
 
     /// See [`Ledger::lose_witness`].
     pub async fn lose_witness(&self, tenant: &str, batch: u64, upload: Id) -> Result<()> {
-        let lose = move |l: &mut Ledger, t: &str| {
-            l.lose_witness(t, batch, upload);
-            Ok(())
-        };
-        self.apply(tenant, lose).await
+        self.note(tenant, move |l, t| l.lose_witness(t, batch, upload)).await
     }
 
     /// A span of one batch is that batch's own proof. If it has none, this only starts its run.
     pub async fn span_alone(&self, tenant: &str, span: u64, batch: u64) -> Result<()> {
+        self.read_past(tenant).await?;
         self.read(tenant, move |l, t| l.may_plan(t, span, batch)).await?;
         let (job, proof) = self.show_job(tenant, batch).await?;
         let Some((proof, statement)) = proof.zip(statement_of(&job)) else {
@@ -72,11 +78,27 @@ impl Leader {
                 _ => self.apply(tenant, move |l, t| l.prove_alone(t, batch)).await,
             };
         };
-        let proof = self.published(tenant, batch, statement, &proof).await?;
-        let plan = SpanPlan { span, statement, first: batch, batches: vec![statement.digest] };
-        self.plan_span(tenant, plan).await?;
-        let adopt = move |l: &mut Ledger, t: &str| l.adopt_span(t, span, &proof).and(Ok(span));
-        self.change(&spans_of(tenant), adopt).await.map(drop)
+        let Some(proof) = self.proof_unless_given_up(tenant, batch, statement, &proof).await?
+        else {
+            self.pass_over(tenant, batch).await?;
+            let why = format!("spans pass over batch {batch}, whose proof was given up as lost");
+            return Err(ApiError::new(ErrorCode::Conflict, why));
+        };
+        self.apply(tenant, move |l, t| l.adopt_span(t, span, batch, &proof)).await?;
+        self.marked(Sealed::await_mark).await
+    }
+
+    /// A change that the ledger never refuses.
+    async fn note(
+        &self,
+        tenant: &str,
+        call: impl FnOnce(&mut Ledger, &str) + Send + 'static,
+    ) -> Result<()> {
+        let call = |l: &mut Ledger, t: &str| {
+            call(l, t);
+            Ok(())
+        };
+        self.apply(tenant, call).await
     }
 
     async fn apply(

@@ -1,5 +1,7 @@
 //! Which witnesses wait for a span, for how long, and in whose quota.
 
+mod orders;
+
 use shardproof_circuit::Digest;
 use shardproof_coordinator::{
     ledger::{FinishedUpload, Ledger, Limits, Prior},
@@ -88,26 +90,39 @@ fn so_do_those_behind_a_missing_one_once_nobody_is_sending_it() {
 }
 
 #[test]
-fn so_does_any_at_half_its_deadline_unless_its_span_has_begun() {
+fn so_does_any_at_half_its_deadline_and_its_span_goes_on() {
     let mut desk = Desk::only_spans(Limits { deadline: 10, ..Limits::default() });
     (0..3).for_each(|batch| _ = desk.submit(batch));
-    begin_copy(&mut desk.ledger, &desk.cut.public, 2).unwrap();
+    let copy = begin_copy(&mut desk.ledger, &desk.cut.public, 2).unwrap();
     assert_eq!(desk.waiting_at(4 * SECOND), [0, 1, 2]);
-    assert_eq!(desk.waiting_at(5 * SECOND), [0, 1]);
-    assert_eq!(desk.status(2).waiting, Some(Waiting::Turn));
+    assert!(desk.waiting_at(5 * SECOND).is_empty());
+    assert_eq!([0, 1, 2].map(|it| desk.status(it).waiting), [Some(Waiting::Turn); 3]);
+    desk.waiting_at(6 * SECOND);
+    assert!(desk.ledger.wants(copy));
 }
 
 #[test]
 fn the_quota_holds_the_waiting_witnesses_and_one_copy_of_them() {
     let (mut desk, count) = Desk::full();
     assert_eq!(desk.refusal(count.into()).unwrap().code, ErrorCode::QueueFull);
-    let rivals = (0..999).map_while(|_| {
-        let upload = begin_copy(&mut desk.ledger, &desk.cut.public, 2).ok()?;
-        desk.ledger.promise(&spans_of(TENANT), upload).ok()
-    });
-    let (copies, count) = (2 * rivals.count() as u64, u64::from(count));
-    assert!(copies + 1 >= count, "{copies} of {count}");
-    assert!((count + copies) * desk.cut.key.max_witness_bytes() <= 1 << 20, "{count}, {copies}");
+    assert!(2 * u64::from(count) * desk.cut.key.max_witness_bytes() <= 1 << 20, "{count}");
+    let most = count.min(desk.cut.key.max_witnesses() as u16);
+    begin_copy(&mut desk.ledger, &desk.cut.public, most).unwrap();
+    let rival = begin_copy(&mut desk.ledger, &desk.cut.public, 2);
+    assert_eq!(rival.unwrap_err().code, ErrorCode::Conflict);
+}
+
+#[test]
+fn a_span_waits_for_no_batch_that_only_it_can_make_room_for() {
+    let (mut desk, count) = Desk::full();
+    let batch = u64::from(count) - 1;
+    desk.ledger.cancel(TENANT, batch).and(desk.ledger.skip(TENANT, batch)).unwrap();
+    assert!(!desk.ledger.spanning(TENANT).is_full);
+    let public = desk.cut.public.repeat(8);
+    let statement = Statement::new(CIRCUIT, 8, &public);
+    let refusal = desk.ledger.open(TENANT, batch + 1, statement, public, None, &Prior::default());
+    assert_eq!(refusal.unwrap_err().code, ErrorCode::QueueFull);
+    assert!(desk.ledger.spanning(TENANT).is_full);
 }
 
 #[test]

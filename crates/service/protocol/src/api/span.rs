@@ -29,7 +29,8 @@ pub enum SpanMode {
 pub struct SpanSettings {
     /// It holds until it is changed.
     pub mode: SpanMode,
-    /// The batch to start at, if the mode was `off`. By default, the first that is not published.
+    /// The batch to start at, if the mode was `off`. By default, spans go on where they stopped, and
+    /// the first time they start at the first batch that is not published.
     pub from: Option<u64>,
 }
 
@@ -68,6 +69,28 @@ pub struct LatestSpan {
     pub job: Option<JobStatus>,
 }
 
+/// What the next span can be.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(tag = "state", rename_all = "snake_case")]
+pub enum NextSpan {
+    /// Spans are off.
+    Off,
+    /// A span is being copied or proved.
+    UnderWay,
+    /// Its first batch is not ready.
+    Waiting {
+        /// That batch's number.
+        first: u64,
+    },
+    /// It can be asked for now.
+    Ready {
+        /// The most that it should have. It may end earlier.
+        batches: SpanRange,
+        /// Whether the batch after those may yet join.
+        can_grow: bool,
+    },
+}
+
 /// How far a tenant's spans have come.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Spanning {
@@ -77,10 +100,12 @@ pub struct Spanning {
     pub next_span: u64,
     /// The first batch after those of the published spans.
     pub next_batch: u64,
-    /// Absent before the first.
+    /// Absent before the first, and after one that was skipped.
     pub latest: Option<LatestSpan>,
     /// From `next_batch` on, in order, and at most 256.
     pub ready: Vec<ReadyBatch>,
     /// There is no room to hold another such batch, so a span should not wait for more.
     pub is_full: bool,
+    /// What to ask for as span `next_span`.
+    pub next: NextSpan,
 }

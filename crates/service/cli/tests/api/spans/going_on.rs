@@ -1,0 +1,107 @@
+//! Spans go on from the right batch, whatever has become of earlier calls and records.
+
+use std::fs;
+
+use shardproof_coordinator::records::encode;
+use shardproof_protocol::api::{ErrorCode, JobState, SpanMode, SpanRange};
+
+use super::SHAPE;
+use crate::service::{Service, Shape, code, eventually};
+
+impl Service {
+    async fn await_archived(&self, tenant: &str, number: u64) {
+        let is_archived = async || {
+            let stopped = self.stop().await;
+            let record = format!("job/{tenant}/{number:020}");
+            let is_archived = !stopped.records().await.contains_key(&record);
+            stopped.start().await;
+            self.cluster.leader().await.unwrap();
+            eventually("the archive", async || self.blob(&format!("archive/{record}")).exists())
+                .await;
+            is_archived
+        };
+        eventually("it has left the records", is_archived).await;
+    }
+
+    async fn span_until(&self, batch: u64, flags: &str) {
+        let span = self.span("span", &format!("--until {batch} {flags}"));
+        eventually("`span` ends", async || !span.is_running()).await;
+    }
+}
+
+#[tokio::test]
+async fn a_span_passes_over_an_archived_batch_only_if_that_was_skipped() {
+    let service = Service::spanning(SHAPE, SpanMode::Both).await;
+    service.submit_each([0]).await;
+    service.span_until(1, "").await;
+    service.alice.skip(1).await.unwrap();
+    // It takes the proof of batch 0, and so is not kept.
+    service.submit(2, 0).await.unwrap();
+    service.submit_each(3..8).await;
+    service.proved(7, 7).await;
+    service.await_archived("alice", 2).await;
+    let leaving_out = service.alice.submit_span(1, SpanRange { first: 3, last: 4 }).await;
+    assert_eq!(code(leaving_out), ErrorCode::Conflict);
+    service.span_until(8, "").await;
+    assert_eq!(service.spans_of(&service.alice).await, [&[0][..], &[0], &[3, 4, 5, 6, 7]]);
+}
+
+#[tokio::test]
+async fn a_failed_span_is_made_again_and_a_call_that_is_out_of_date_is_a_conflict() {
+    let mut service = Service::spanning(Shape { workers: 0, ..SHAPE }, SpanMode::Only).await;
+    let alice = service.alice.clone();
+    let submit = async || alice.submit_span(0, SpanRange { first: 0, last: 1 }).await;
+    service.submit_each([0]).await;
+    for (tries, statement) in [(1, 1), (2, 9), (3, 9)] {
+        service.submit(1, statement).await.unwrap();
+        alice.retry(1).await.unwrap();
+        let job = submit().await.unwrap().latest.unwrap().job.unwrap();
+        assert_eq!((job.failure, job.tries), (None, tries));
+        alice.cancel(1).await.unwrap();
+        assert_eq!(alice.spans().status(0).await.unwrap().state, JobState::Failed);
+    }
+    service.circuit = service.register_for(8, 1 << 7).await.unwrap().id;
+    service.submit_each([1]).await;
+    assert_eq!(code(submit().await), ErrorCode::Conflict);
+}
+
+/// A restore that catches up with the archive leaves the record as the backup had it.
+#[tokio::test]
+async fn spans_that_only_the_archive_knows_of_are_not_made_again() {
+    let service = Service::spanning(SHAPE, SpanMode::Both).await;
+    service.submit_each(0..2).await;
+    service.span_until(2, "").await;
+    service.submit_each([2, 3, 4, 6, 7, 8, 9, 10, 11]).await;
+    service.alice.skip(5).await.unwrap();
+    service.span_until(12, "--size 2").await;
+    service.await_archived("alice.spans", 2).await;
+    let stopped = service.stop().await;
+    let before_any_span = (SpanMode::Both, 0u64, None::<()>);
+    stopped.forge("spanning/alice", encode(&before_any_span)).await;
+    stopped.start().await;
+    service.submit_each(12..14).await;
+    service.span_until(14, "").await;
+    let covered = service.spans_of(&service.alice).await.concat();
+    assert_eq!(covered, Vec::from_iter((0..14).filter(|&it| it != 5)));
+}
+
+#[tokio::test]
+async fn spans_wait_for_a_lost_batch_until_the_operator_gives_it_up() {
+    let service = Service::spanning(SHAPE, SpanMode::Off).await;
+    service.submit_each(0..4).await;
+    service.proved(3, 3).await;
+    service.await_archived("alice", 0).await;
+    let (stopped, record) = (service.stop().await, format!("job/alice/{:020}", 0));
+    for copy in ["", "copy/"] {
+        fs::write(service.blob(&format!("archive/{copy}{record}")), "damaged").unwrap();
+    }
+    let blobs = stopped.blobs.clone();
+    stopped.start().await;
+    service.cluster.leader().await.unwrap();
+    let on = service.call("alice", "PUT /v1/spans", r#"{"mode": "both", "from": 0}"#).await;
+    let leaving_out = service.call("alice", "PUT /v1/spans/0", r#"{"first": 1, "last": 1}"#).await;
+    assert_eq!((on.status, leaving_out.refusal()), (200, "503 unavailable".into()));
+    blobs.put(&format!("given-up/archive/{record}/note"), "".into()).await.unwrap();
+    service.span_until(4, "").await;
+    assert_eq!(service.spans_of(&service.alice).await, [[1], [2], [3]]);
+}

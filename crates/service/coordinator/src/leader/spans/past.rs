@@ -1,0 +1,166 @@
+//! Reading from the archive what the ledger's spans ask for.
+
+use shardproof_circuit::Digest;
+use shardproof_protocol::api::{ErrorCode, JobState, spans_of};
+use shardproof_verifier::{Fr, parse_public};
+
+use super::super::{Job, Leader, Result, jobs::statement_of, unavailable};
+use crate::{
+    backup::contents::given_up,
+    ledger::Unread,
+    proofs::Proved,
+    records::{Lookup, SpanPlan, Statement, Stored, key},
+};
+
+/// What stands under a job's number.
+enum Found {
+    Job(Box<Job>),
+    Missing,
+    /// Its record is lost, and the operator has accepted that.
+    GivenUp,
+}
+
+/// The batches that a span would have, if it began at some batch.
+#[derive(Default)]
+struct Fit {
+    /// The statement that the span proves for each.
+    batches: Vec<Digest>,
+    /// Whether one of them has another.
+    differs: bool,
+    /// Whether more belong to it, which the tenant has yet to send again.
+    is_short: bool,
+}
+
+impl Leader {
+    /// Tells the ledger all that the tenant's next span depends on.
+    pub(super) async fn read_past(&self, tenant: &str) -> Result<()> {
+        loop {
+            match self.peek_ledger(tenant, |l, t| Ok(l.unread(t))).await {
+                Ok(Some(Unread::Batch(batch))) => {
+                    let found = self.look_up(tenant, batch).await?;
+                    if matches!(found, Found::Job(job) if job.1.is_some()) {
+                        return Ok(());
+                    }
+                    self.pass_over(tenant, batch).await?;
+                }
+                Ok(Some(Unread::Span { span, plan, likely, least })) => {
+                    if !self.place(tenant, span, plan, [least, likely]).await? {
+                        return Ok(());
+                    }
+                }
+                // A refusal is left to the call that follows, which shows that we still lead.
+                Ok(None) | Err(_) => return Ok(()),
+            }
+        }
+    }
+
+    pub(super) async fn pass_over(&self, tenant: &str, batch: u64) -> Result<()> {
+        self.note(tenant, move |l, t| l.pass_over(t, batch)).await
+    }
+
+    /// A published proof, or `None` if it is lost and the operator has accepted that.
+    pub(super) async fn proof_unless_given_up(
+        &self,
+        tenant: &str,
+        batch: u64,
+        statement: Statement,
+        stored: &Stored,
+    ) -> Result<Option<Proved>> {
+        match self.published(tenant, batch, statement, stored).await {
+            Err(_) if self.is_given_up(&stored.blobs()).await? => Ok(None),
+            proof => proof.map(Some),
+        }
+    }
+
+    async fn is_given_up(&self, blobs: &[String]) -> Result<bool> {
+        let all = given_up(&self.shop.blobs).await.map_err(unavailable)?;
+        let found = blobs.iter().find(|&blob| all.contains(blob));
+        Ok(found.inspect(|it| tracing::warn!("spans pass over {it}, which was given up")).is_some())
+    }
+
+    async fn look_up(&self, tenant: &str, batch: u64) -> Result<Found> {
+        let job = match self.peek_ledger(tenant, move |l, t| l.job(t, batch)).await {
+            Err(error) if error.code == ErrorCode::NotFound => return Ok(Found::Missing),
+            job => job?,
+        };
+        let is_archived = matches!(job, Lookup::Archived(_));
+        let blob = [format!("archive/{}", key::job(tenant, batch))];
+        match self.found(tenant, job).await {
+            Err(_) if is_archived && self.is_given_up(&blob).await? => Ok(Found::GivenUp),
+            job => Ok(Found::Job(job?.into())),
+        }
+    }
+
+    /// Finds the batches of a final span, and tells the ledger. Returns false if the tenant must
+    /// first send some of them again.
+    async fn place(
+        &self,
+        tenant: &str,
+        span: u64,
+        plan: Option<SpanPlan>,
+        starts: [u64; 2],
+    ) -> Result<bool> {
+        let (series, mut proved) = (spans_of(tenant), None);
+        if let Found::Job(job) = self.look_up(&series, span).await?
+            && let (Some(statement), Some(stored)) = (statement_of(&job.0), &job.1)
+        {
+            proved = plan.filter(|plan| plan.statement == statement);
+            if proved.is_none()
+                && let Some(proof) =
+                    self.proof_unless_given_up(&series, span, statement, stored).await?
+            {
+                let public = parse_public(&proof.into_record().public).map_err(unavailable)?;
+                let (first, fit) = self.search(tenant, statement, &public, starts).await?;
+                if fit.is_short {
+                    return Ok(false);
+                }
+                proved = Some(SpanPlan { span, statement, first, batches: fit.batches });
+            }
+        }
+        self.note(tenant, move |l, t| l.span_ended(t, span, proved)).await.and(Ok(true))
+    }
+
+    /// The first batches that have the span's public inputs. If none do, they were lost and have
+    /// been replaced, and the span takes the numbers that were next.
+    async fn search(
+        &self,
+        tenant: &str,
+        span: Statement,
+        public: &[Fr],
+        [least, likely]: [u64; 2],
+    ) -> Result<(u64, Fit)> {
+        let published = self.peek_ledger(tenant, |l, t| Ok(l.next_batch(t))).await?;
+        for first in (likely..=published).chain(least..likely.min(published)) {
+            let fit = self.fit(tenant, first, span, public).await?;
+            if !fit.differs && !fit.batches.is_empty() {
+                return Ok((first, fit));
+            }
+        }
+        Ok((likely, self.fit(tenant, likely, span, public).await?))
+    }
+
+    async fn fit(&self, tenant: &str, first: u64, span: Statement, public: &[Fr]) -> Result<Fit> {
+        let each = public.len() / usize::from(span.witnesses);
+        let (mut fit, mut left, mut rest) = (Fit::default(), span.witnesses, public);
+        while left > 0 {
+            let job = match self.look_up(tenant, first + fit.batches.len() as u64).await? {
+                Found::Job(job) => job.0,
+                Found::Missing => return Ok(Fit { is_short: true, ..fit }),
+                // Nothing tells how many witnesses it had, so no later batch is taken for covered.
+                Found::GivenUp => {
+                    fit.differs |= fit.batches.is_empty();
+                    fit.batches.push(Digest::default());
+                    break;
+                }
+            };
+            let own = statement_of(&job).filter(|_| job.state != JobState::Skipped);
+            let count = own.map_or(0, |it| it.witnesses.min(left));
+            let inputs = rest.split_off(..each * usize::from(count)).expect("they were counted");
+            let proved = Statement::new(span.circuit, count, inputs);
+            fit.differs |= own != Some(proved);
+            fit.batches.push(proved.digest);
+            left -= count;
+        }
+        Ok(fit)
+    }
+}
