@@ -98,12 +98,20 @@ fn flatten<'a>(name: &str, json: &'a str, depth: usize, all: &mut Vec<&'a str>) 
 }
 
 fn scalar(json: &str) -> Option<Fr> {
-    let is_exact = |it: &f64| it.fract() == 0.0 && it.abs() < MAX_EXACT_FLOAT;
     match json {
         "true" | "false" => Some((json == "true").into()),
         _ if json.starts_with('"') => integer(from_str::<String>(json).ok()?.trim()),
-        _ => integer(json).or_else(|| Some((json.parse().ok().filter(is_exact)? as i64).into())),
+        _ => integer(json).or_else(|| whole_float(json)),
     }
+}
+
+/// A JSON number with a point or an exponent. The nearest double may be whole though the number is
+/// not, so its digits must be the number's own.
+fn whole_float(json: &str) -> Option<Fr> {
+    let is_exact = |it: &f64| it.fract() == 0.0 && it.abs() < MAX_EXACT_FLOAT;
+    let value = json.parse().ok().filter(is_exact)? as i64;
+    let digits = |text: &str| text.replace(['-', '.'], "").trim_matches('0').to_owned();
+    (digits(json.split(['e', 'E']).next()?) == digits(&value.to_string())).then(|| value.into())
 }
 
 fn integer(text: &str) -> Option<Fr> {
