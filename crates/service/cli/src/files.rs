@@ -1,8 +1,10 @@
 //! The small files that commands exchange: verifying keys, proofs, public inputs, receipts and claims.
 
+pub mod destinations;
+
 use std::fs::File;
 use std::io::ErrorKind::{PermissionDenied, ReadOnlyFilesystem, ResourceBusy};
-use std::io::Read;
+use std::io::{Read, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
@@ -88,9 +90,19 @@ pub fn read_claim(path: &Path) -> Result<Vec<SignedNote>> {
     read(path, |bytes| Ok(json(bytes)?))
 }
 
-/// Whole or not at all, where the file can be replaced. A pipe, a link such as /dev/stdout, or a file
-/// in a folder that takes no other is written in place.
+/// Writes a command's data. The file may be standard output, and the command's result then goes to
+/// standard error.
 pub fn write(path: &Path, bytes: &[u8]) -> Result<()> {
+    let write = |standard: Option<File>| match standard {
+        Some(mut output) => output.write_all(bytes),
+        None => write_whole(path, bytes),
+    };
+    destinations::fill(path, write).with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// Whole or not at all, where the file can be replaced. A pipe, a link, or a file in a folder that
+/// takes no other is written in place.
+fn write_whole(path: &Path, bytes: &[u8]) -> std::io::Result<()> {
     let replace = |mode| match files::write(path, bytes, mode) {
         Err(error)
             if matches!(error.kind(), PermissionDenied | ReadOnlyFilesystem | ResourceBusy) =>
@@ -99,12 +111,11 @@ pub fn write(path: &Path, bytes: &[u8]) -> Result<()> {
         }
         written => written,
     };
-    let written = match path.symlink_metadata() {
+    match path.symlink_metadata() {
         Ok(old) if old.is_file() => replace(old.mode() & files::PUBLIC),
         Ok(_) => std::fs::write(path, bytes),
         Err(_) => replace(files::PUBLIC),
-    };
-    written.with_context(|| format!("cannot write {}", path.display()))
+    }
 }
 
 fn read<T>(path: &Path, decode: impl FnOnce(&[u8]) -> Result<T>) -> Result<T> {

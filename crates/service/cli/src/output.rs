@@ -1,10 +1,12 @@
 //! How a command ends: its result on standard output, and its exit status.
 
 use std::fmt::Display;
-use std::io::{Write, stdout};
+use std::io::{Write, stderr, stdout};
 
 use anyhow::Result;
 use serde::Serialize;
+
+use crate::files::destinations::has_standard_output;
 
 /// The answer of a command that could run. One that could not returns an error, and exits with 2.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -27,12 +29,12 @@ impl Output {
         Self { json }
     }
 
-    /// Reports success.
+    /// Reports success. It goes to standard error if standard output holds a file of data.
     pub fn yes(self, json: impl Serialize, text: impl Display) -> Result<Outcome> {
-        if self.json {
-            writeln!(stdout(), "{}", serde_json::to_string(&json)?)?;
-        } else {
-            writeln!(stdout(), "{text}")?;
+        let line = if self.json { serde_json::to_string(&json)? } else { text.to_string() };
+        match has_standard_output() {
+            true => writeln!(stderr(), "{line}")?,
+            false => writeln!(stdout(), "{line}")?,
         }
         Ok(Outcome::Yes)
     }

@@ -1,7 +1,6 @@
-use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use serde_json::json;
 use shardproof_verifier::{
     ContractForm, MAX_TRANSACTION_GAS, Stacking, VerifyingKey, solidity_verifier,
@@ -46,7 +45,6 @@ pub fn write(key: &VerifyingKey, out: &Path) -> Result<(ContractForm, usize)> {
         key.public_inputs,
         key.relation.alone().width()
     );
-    fs::write(out, solidity_verifier(key))
-        .with_context(|| format!("cannot write {}", out.display()))?;
+    crate::files::write(out, solidity_verifier(key).as_bytes())?;
     Ok((form, gas))
 }

@@ -1,3 +1,4 @@
+use std::io::Error;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
@@ -24,7 +25,12 @@ pub fn run(mut args: Args, output: Output) -> Result<Outcome> {
     let lowered = noir::lower(&mut args.circuit, args.layout.form())?;
     let read = if lowered.is_some() { layout::open } else { layout::convert };
     let circuit = read(&args.circuit, args.layout.choice())?;
-    circuit.write_to(&args.out).with_context(|| format!("cannot write {}", args.out.display()))?;
+    let write = |standard| match standard {
+        Some(_) => Err(Error::other("a circuit cannot go to standard output; name another file")),
+        None => circuit.write_to(&args.out).map_err(Error::other),
+    };
+    crate::files::destinations::fill(&args.out, write)
+        .with_context(|| format!("cannot write {}", args.out.display()))?;
     let gates = circuit.gates();
     output.yes(
         json!({ "gates": gates }),
