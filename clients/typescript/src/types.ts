@@ -346,6 +346,29 @@ export interface components {
              */
             witnesses?: number;
         };
+        /** @description What the next span can be. */
+        NextSpan: {
+            /** @enum {string} */
+            state: "off";
+        } | {
+            /** @enum {string} */
+            state: "under_way";
+        } | {
+            /**
+             * Format: int64
+             * @description That batch's number.
+             */
+            first: number;
+            /** @enum {string} */
+            state: "waiting";
+        } | {
+            /** @description The most that it should have. It may end earlier. */
+            batches: components["schemas"]["SpanRange"];
+            /** @description Whether the batch after those may yet join. */
+            can_grow: boolean;
+            /** @enum {string} */
+            state: "ready";
+        };
         /** @description One entry of the feed of receipts. */
         NumberedReceipt: {
             /**
@@ -774,7 +797,8 @@ export interface components {
         SpanSettings: {
             /**
              * Format: int64
-             * @description The batch to start at, if the mode was `off`. By default, the first that is not published.
+             * @description The batch to start at, if the mode was `off`. By default, spans go on where they stopped, and
+             *     the first time they start at the first batch that is not published.
              */
             from?: number | null;
             /** @description It holds until it is changed. */
@@ -787,6 +811,8 @@ export interface components {
             latest?: components["schemas"]["LatestSpan"] | null;
             /** @description As the tenant set it. */
             mode: components["schemas"]["SpanMode"];
+            /** @description What to ask for as span `next_span`. */
+            next: components["schemas"]["NextSpan"];
             /**
              * Format: int64
              * @description The first batch after those of the published spans.
@@ -1021,6 +1047,7 @@ export type JobStatus = components['schemas']['JobStatus'];
 export type Latency = components['schemas']['Latency'];
 export type LatestSpan = components['schemas']['LatestSpan'];
 export type NewUpload = components['schemas']['NewUpload'];
+export type NextSpan = components['schemas']['NextSpan'];
 export type NumberedReceipt = components['schemas']['NumberedReceipt'];
 export type OpenUpload = components['schemas']['OpenUpload'];
 export type Overview = components['schemas']['Overview'];

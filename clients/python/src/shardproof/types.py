@@ -307,6 +307,34 @@ class NewUpload(TypedDict, closed=True):
     """
 
 
+class NextSpan1(TypedDict):
+    """
+    Spans are off.
+    """
+
+    state: Literal["off"]
+
+
+class NextSpan2(TypedDict):
+    """
+    A span is being copied or proved.
+    """
+
+    state: Literal["under_way"]
+
+
+class NextSpan3(TypedDict):
+    """
+    Its first batch is not ready.
+    """
+
+    first: int
+    """
+    That batch's number.
+    """
+    state: Literal["waiting"]
+
+
 class OpenUpload(TypedDict):
     """
     An upload that has been neither submitted nor deleted.
@@ -1095,6 +1123,28 @@ class LatestSpan(TypedDict):
     """
 
 
+class NextSpan4(TypedDict):
+    """
+    It can be asked for now.
+    """
+
+    batches: SpanRange
+    """
+    The most that it should have. It may end earlier.
+    """
+    can_grow: bool
+    """
+    Whether the batch after those may yet join.
+    """
+    state: Literal["ready"]
+
+
+NextSpan: TypeAlias = NextSpan1 | NextSpan2 | NextSpan3 | NextSpan4
+"""
+What the next span can be.
+"""
+
+
 class Pack(TypedDict, closed=True):
     """
     Slices that a tenant puts in the blob store as one blob, each after its [`SliceHeader`].
@@ -1279,6 +1329,10 @@ class Spanning(TypedDict):
     mode: SpanMode
     """
     As the tenant set it.
+    """
+    next: NextSpan
+    """
+    What to ask for as span `next_span`.
     """
     next_batch: int
     """
