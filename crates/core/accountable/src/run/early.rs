@@ -106,18 +106,18 @@ impl Run {
         let Early { record, next, mut chunks, is_conclusive, .. } = early;
         let held = self.passed.len() - 1;
         let first = chunks.values().flatten().map(|(barrier, _)| *barrier).min();
-        let Some(first) = first.filter(|first| is_conclusive && first + 1 >= held) else {
+        if !first.is_some_and(|first| is_conclusive && first + 1 >= held) {
             return self.save(vec![record], Next(Onward::Ask(next)));
-        };
-        // Answers to a false challenge are dropped, like those of an open barrier when a run ends.
-        self.passed.truncate(first + 1);
+        }
+        // The held barrier goes on record even if its challenge was false. Its answers are then
+        // sampled and paid, like those of any failed attempt.
         let finding = |chunk| match chunks.remove(&chunk) {
-            Some(Some((barrier, truth))) if barrier == first => Finding::Wrong { barrier, truth },
-            Some(_) => Finding::Cleared,
-            None => Finding::Suspect { from: first + 1 },
+            Some(Some((barrier, truth))) => Finding::Wrong { barrier, truth },
+            Some(None) => Finding::Cleared,
+            None => Finding::Suspect { from: held + 1 },
         };
         let findings = (0..self.assignment.chunks()).map(finding).collect();
         self.is_cut_short = true;
-        self.rewind_after(Vec::from_iter((first == held).then_some(record)), findings);
+        self.rewind_after(vec![record], findings);
     }
 }

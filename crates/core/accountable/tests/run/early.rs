@@ -69,7 +69,14 @@ fn one_that_fails_the_next_costs_it_that_barrier() {
     for barrier in [3, 4] {
         let bench = spoil(&[(1, 4, barrier, OFF_THE_CUBE)], usize::MAX);
         assert_eq!((bench.rewinds(), repeated(&bench)), (vec![barrier], vec![barrier + 1]));
-        assert!(bench.read == [4] && all_honest_work_is_used(&bench));
+        let journal = bench.journal();
+        assert!(bench.read == [4] && journal.left_in_doubt(&bench.convicts).is_empty());
+        let mut honest = journal.lines(true);
+        honest.retain(|it| it.worker == address(HONEST));
+        assert_eq!(honest.len(), bench.asked.len() - (barrier + 2), "each answer has its line");
+        honest.retain(|it| it.part != Part::Used);
+        let redone = honest.iter().map(|it| (it.chunk, it.barrier, it.part, it.needs_sample()));
+        assert!(redone.eq([0, 1, 2, 3, 5].map(|chunk| (chunk, barrier + 1, Part::Redone, true))));
     }
 }
 
