@@ -119,12 +119,22 @@ impl Test {
         Ok(match self.scope {
             Scope::Columns => has_true_columns(&self.query, &self.answer, &mut truth),
             Scope::WholeAnswer => truth.answer(&self.query, None) == self.answer,
-            Scope::HelperSums => {
-                let Query::Helper { wiring, rho } = &self.query else { return Ok(false) };
-                let helpers = truth.helpers(wiring, rho)?;
-                let sums = helpers.iter().map(|column| column.iter().sum::<Fr>());
-                sums.eq(self.answer.scalars().iter().copied())
-            }
+            Scope::HelperSums => self.sums_of(&mut truth)? == self.answer.scalars(),
         })
+    }
+
+    /// What the sums of a test [of sums](Self::of_sums) should be. It takes the same `inputs`.
+    pub fn true_sums<'a>(
+        &self,
+        inputs: impl IntoIterator<Item = (InputKind, &'a [u8])>,
+    ) -> Result<Vec<Fr>, Refusal> {
+        self.sums_of(&mut Chunk::from_inputs(self.place, inputs)?)
+    }
+
+    fn sums_of(&self, truth: &mut Chunk) -> Result<Vec<Fr>, Refusal> {
+        let Query::Helper { wiring, rho } = &self.query else {
+            return Err(Refusal::MalformedQuery);
+        };
+        Ok(truth.helpers(wiring, rho)?.iter().map(|column| column.iter().sum()).collect())
     }
 }

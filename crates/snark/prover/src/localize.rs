@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::fmt;
 
-use ark_ff::{AdditiveGroup, Field};
+use ark_ff::{AdditiveGroup, Field, Zero};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use shardproof_verifier::{Argument, Fr, Wiring, address_shift, column_weights, dot, eq, origin};
@@ -243,8 +243,17 @@ fn sum_check_holds(key: &CutKey, array: Array, chunk: u32, history: &Own) -> boo
     }
     match z {
         Some(_) => agree(array, found, claims),
-        // With no rounds over rows the table is the folded chunk, which `has_true_columns` compares in full.
-        None => found[0] == claims[0] && sums_fit(key, array, helper, *table),
+        // With no rounds over rows the table is the folded chunk, so each row shows its own helpers.
+        None => {
+            let has_true_helpers = |row: &[Fr]| {
+                let row = shifted(array, chunk, row);
+                let witnesses = argument.witnesses(&row, Fr::from);
+                argument.helper_constraints(&row, &witnesses, Fr::from).iter().all(Zero::is_zero)
+            };
+            found[0] == claims[0]
+                && sums_fit(key, array, helper, *table)
+                && rows.chunks(layout.width()).all(has_true_helpers)
+        }
     }
 }
 

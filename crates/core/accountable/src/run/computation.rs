@@ -12,7 +12,7 @@ use shardproof_prover::{
     Answer, Combiner, Diagnosis, Footprint, History, InputKind, Progress, Refusal, Test, diagnose,
     misfits, sums_fit,
 };
-use shardproof_verifier::{VerifiedProof, verify};
+use shardproof_verifier::{Fr, VerifiedProof, verify};
 
 use super::{Assignment, Entry, Pin, inquiries::Alibi};
 use crate::{Address, Evidence, Judge, Mistrial, Reply, Request, Testimony, Verdict, WrongInput};
@@ -65,6 +65,8 @@ pub(crate) enum Kind {
     Locate(Vec<Passed>),
     /// Compare one answer with the chunk's inputs.
     Test(u32, Box<Test>),
+    /// Compute the true sums of a chunk's helpers.
+    Sums(u32, Box<Test>),
     /// Compute one answer, and judge any replies to its request.
     Settle(Arc<Request>, Vec<Testimony>),
     /// Only read what a request reads.
@@ -129,6 +131,10 @@ pub(crate) enum Learnt {
         chunk: u32,
         passes: bool,
     },
+    Summed {
+        chunk: u32,
+        truth: Vec<Fr>,
+    },
     Settled {
         request: Arc<Request>,
         replies: Vec<Testimony>,
@@ -175,7 +181,9 @@ impl Computation {
             Kind::Combine(..) | Kind::Verify(..) | Kind::Diagnose(_) | Kind::Locate(_) => {
                 return None;
             }
-            Kind::Test(chunk, test) => (*chunk, test.footprint().reads, test.footprint()),
+            Kind::Test(chunk, test) | Kind::Sums(chunk, test) => {
+                (*chunk, test.footprint().reads, test.footprint())
+            }
             Kind::Settle(request, _) | Kind::Read(request) => {
                 (request.place.chunk, request.query.reads(), replay)
             }
@@ -194,7 +202,7 @@ impl Computation {
             | Kind::Diagnose(_)
             | Kind::Locate(_)
             | Kind::Read(_) => Duration::ZERO,
-            Kind::Test(..) => rebuilding,
+            Kind::Test(..) | Kind::Sums(..) => rebuilding,
             Kind::Settle(request, _) if request.query.has_msm() => rebuilding + barriers[0].cost,
             Kind::Settle(..) => 2 * rebuilding,
             Kind::Trial(Trial { alibi: Some(alibi), .. }) => {
@@ -233,6 +241,7 @@ impl Computation {
             | Kind::Diagnose(_)
             | Kind::Locate(_)
             | Kind::Test(..)
+            | Kind::Sums(..)
             | Kind::Trial(_) => true,
         }
     }
@@ -272,6 +281,7 @@ impl Computation {
             | Kind::Verify(..)
             | Kind::Diagnose(_)
             | Kind::Locate(_)
+            | Kind::Sums(..)
             | Kind::Settle(..) => {
                 return None;
             }
@@ -297,15 +307,20 @@ impl Computation {
             Kind::Locate(passed) => {
                 Learnt::Located(misfits(key, passed[0].combiner.array(), &history(passed)))
             }
-            Kind::Test(chunk, test) => {
+            kind @ (Kind::Test(chunk, test) | Kind::Sums(chunk, test)) => {
                 let inputs = self.named(inputs);
                 if let Some(wrong) = inputs.iter().find(|(_, name, all)| Digest::of(all) != *name) {
                     return Err(WrongInput(wrong.1).into());
                 }
-                match test.passes(inputs.iter().map(|(kind, _, bytes)| (*kind, &bytes[..]))) {
-                    Ok(passes) => Learnt::Tested { chunk: *chunk, passes },
-                    Err(refusal) => Learnt::Refused(*chunk, refusal),
-                }
+                let (chunk, inputs) =
+                    (*chunk, inputs.iter().map(|(kind, _, all)| (*kind, &all[..])));
+                let learnt = match kind {
+                    Kind::Sums(..) => {
+                        test.true_sums(inputs).map(|truth| Learnt::Summed { chunk, truth })
+                    }
+                    _ => test.passes(inputs).map(|passes| Learnt::Tested { chunk, passes }),
+                };
+                learnt.unwrap_or_else(|refusal| Learnt::Refused(chunk, refusal))
             }
             Kind::Settle(request, replies) => {
                 let mut judge = self.judge(request, inputs)?;

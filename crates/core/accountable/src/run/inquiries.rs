@@ -20,7 +20,7 @@ use shardproof_circuit::Digest;
 use shardproof_prover::{Answer, Array, CutKey, check_chunks};
 
 use super::{
-    Agreement, Assignment, Computation, Finding, Findings, Journal,
+    Agreement, Assignment, Balance, Computation, Finding, Findings, Journal,
     computation::{Kind, Passed, Purpose, Trial},
     worklog::pass_again,
 };
@@ -33,6 +33,8 @@ pub struct Inquiries {
     pub open: Vec<Inquiry>,
     /// To be settled after those.
     pub agreements: Vec<Agreement>,
+    /// To be settled last.
+    pub balances: Vec<Balance>,
     /// The signer and request of each reply in those attempts. Once all of the above is replayed,
     /// each is a convict's, or fits the rest of its chunk.
     pub covered: BTreeSet<(Address, Digest)>,
@@ -92,7 +94,18 @@ impl Journal {
             let doubtful = |chunk| Inquiry::new(assignment, chunk, &passed, findings, &truths);
             let mut doubtful: Vec<_> = (0..assignment.chunks()).filter_map(doubtful).collect();
             check(&assignment.key, &mut doubtful);
-            all.open.extend(doubtful.into_iter().filter(|it| it.fails || it.lies().count() > 0));
+            doubtful.retain(|it| it.fails || it.lies().count() > 0);
+            let helpers = passed[assignment.plan.helper_barrier()].combiner.query();
+            let is_known =
+                |chunk| truths.contains_key(&assignment.request(chunk, helpers).digest());
+            if is_proved && !(0..assignment.chunks()).all(is_known) {
+                let replayed = (0..).zip(findings.into_iter().flat_map(|it| &it.chunks));
+                let wrong = replayed.filter(|(_, it)| matches!(it, Finding::Wrong { .. }));
+                let failed =
+                    wrong.map(|(chunk, _)| chunk).chain(doubtful.iter().map(|it| it.chunk));
+                all.balances.push(Balance::new(assignment, &passed, failed.collect()));
+            }
+            all.open.extend(doubtful);
         }
         all
     }

@@ -5,6 +5,7 @@
 
 mod agreements;
 mod assignment;
+mod balances;
 mod barrier;
 mod blame;
 mod computation;
@@ -28,6 +29,7 @@ use shardproof_verifier::VerifiedProof;
 pub use self::{
     agreements::Agreement,
     assignment::Assignment,
+    balances::Balance,
     barrier::{Question, Rivals, Want},
     computation::{Computation, Computed, Outcome, Reads},
     disputes::Dispute,
@@ -192,7 +194,7 @@ impl Run {
             (Learnt::Tried { chunk, liars, wrong }, _) if self.early.is_some() => {
                 return self.tried_early(chunk, liars, wrong);
             }
-            (Learnt::Nothing, _) | (_, None) => return,
+            (Learnt::Nothing | Learnt::Summed { .. }, _) | (_, None) => return,
             (Learnt::Diagnosed(diagnosis), Some(blame)) => blame.diagnosed(diagnosis),
             (Learnt::Tested { chunk, passes }, Some(blame)) => blame.tested(chunk, passes),
             (Learnt::Tried { chunk, liars, wrong }, Some(blame)) => {

@@ -1,70 +1,14 @@
 //! A lie that passes every cheap check.
-//!
-//! A chunk's sum of `h` is not in the transcript. So whoever can foresee `α` and `z`, by holding or
-//! knowing every chunk, can commit to a false helper and then claim the sum that its rounds will have.
 
 use std::sync::Arc;
 
-use ark_ec::CurveGroup;
 use shardproof_accountable::{Computation, Part};
 use shardproof_circuit::generate::Kind;
-use shardproof_prover::{Answer, Chunk, Plan, Progress, Query, Schedule, fixture::Fixture};
-use shardproof_verifier::{Argument, Fr, eq};
+use shardproof_prover::fixture::false_helper::{self, fitting_sum, shifted};
+use shardproof_prover::{Answer, Plan, Progress, Schedule, fixture::Fixture};
+use shardproof_verifier::Fr;
 
 use crate::bench::{Bench, HONEST, address};
-
-const COLUMNS: usize = 15;
-const HELPER: usize = COLUMNS - 1;
-
-/// The true answer of chunk 0, of at most two, whose helper is one too large on every row. The quotients of an
-/// opening do not see a constant, and the helper's sum is left to the caller.
-fn shifted(fixture: &Fixture, chunk: &mut Chunk, query: &Query) -> Answer {
-    let one = Fr::from(1);
-    match (query, chunk.answer(query, Some(&fixture.basis(0)))) {
-        (_, Answer::Helper { commitments, sums }) => Answer::Helper {
-            commitments: vec![
-                (commitments[0] + fixture.basis(0).rows().msm(&[one; 4])).into_affine(),
-            ],
-            sums,
-        },
-        (_, Answer::Table(mut rows)) => {
-            rows.chunks_mut(COLUMNS).for_each(|row| row[HELPER] += one);
-            Answer::Table(rows)
-        }
-        // The one round leaves one variable.
-        (&Query::Rounds { wiring, alpha, ref z, .. }, _) => {
-            let argument = Argument {
-                relation: &fixture.key.verifying.relation,
-                layout: fixture.layout(),
-                wiring,
-                alpha,
-            };
-            let (mut constraints, mut helper) = (Vec::new(), Vec::new());
-            for x in (0..5).map(Fr::from) {
-                let table = Query::Table { wiring, r: vec![x] };
-                let Answer::Table(rows) = shifted(fixture, chunk, &table) else { unreachable!() };
-                let h: Fr = rows.chunks(COLUMNS).map(|row| row[HELPER]).sum();
-                let place = |y| [y, 0].map(Fr::from)[..z.len() - 1].to_vec();
-                let term = |(row, y)| argument.summand(row, eq(&z[1..], &place(y)));
-                constraints
-                    .push(rows.chunks(COLUMNS).zip(0..).map(term).sum::<Fr>() - alpha * alpha * h);
-                helper.push(h);
-            }
-            Answer::Grid([&constraints, &helper[..2]].concat())
-        }
-        (_, truth) => truth,
-    }
-}
-
-/// The sum from which the shifted chunk's round follows, given the query that comes next.
-fn fitting_sum(fixture: &Fixture, next: &Query) -> Fr {
-    let (Query::Rounds { alpha, z, .. }, Answer::Grid(grid)) =
-        (next, shifted(fixture, &mut fixture.chunk(0), next))
-    else {
-        unreachable!("a round follows the helper")
-    };
-    (grid[0] + z[0] * (grid[1] - grid[0])) / (alpha * alpha) + grid[5] + grid[6]
-}
 
 #[test]
 fn a_false_helper_with_a_sum_to_fit_is_convicted_and_repaired_in_one_pass() {
@@ -83,7 +27,7 @@ fn a_false_helper_with_a_sum_to_fit_is_convicted_and_repaired_in_one_pass() {
                 chunk.answer(&request.query, Some(&fixture.basis(0))).to_bytes().into(),
             ));
         }
-        let mut answer = shifted(&fixture, &mut chunk, &request.query);
+        let mut answer = shifted(&fixture, &request.query);
         if let Progress::Next(next) = combiner.absorb(std::slice::from_ref(&answer)) {
             if let Answer::Helper { sums, .. } = &mut answer {
                 sums[0] = fitting_sum(&fixture, next.query());
@@ -104,23 +48,10 @@ fn behind_false_wires() -> Bench {
     let plan = Plan::with_schedule(&fixture.key, 1, schedule.clone());
     let mut bench = Bench::of(fixture.clone(), plan);
     let truth = |chunk, query: &_| fixture.chunk(chunk).answer(query, Some(&fixture.basis(chunk)));
-    let first = |query: &Query| match query {
-        Query::Wires => [truth(0, query), truth(0, query)],
-        _ => [shifted(&fixture, &mut fixture.chunk(0), query), truth(1, query)],
-    };
-    let (mut combiner, mut answers) = (fixture.combiner(schedule), Vec::new());
-    loop {
-        answers.push(first(combiner.query()));
-        let last = answers.last_mut().unwrap();
-        let Progress::Next(next) = combiner.absorb(last) else { break };
-        if let Answer::Helper { sums, .. } = &mut last[0] {
-            sums[0] = fitting_sum(&fixture, next.query());
-        }
-        combiner = next;
-    }
+    let answers = false_helper::behind_false_wires(&fixture, schedule);
     let end = bench.drive(|turn, request| match turn.attempt {
         1 => {
-            let answer = &answers[turn.barrier][turn.chunk as usize];
+            let answer = &answers[turn.barrier].1[turn.chunk as usize];
             Some((1 + turn.chunk as u8, answer.to_bytes().into()))
         }
         _ => Some((HONEST, truth(turn.chunk, &request.query).to_bytes().into())),

@@ -105,6 +105,9 @@ pub(super) async fn audit(task: &Audit, shop: &Workshop) -> Result<Audited, Setb
             }
         }
     }
+    for balance in inquiries.balances {
+        court.weigh(balance, &assignment).await?;
+    }
     // An earlier leader may have died in that blame, or a key may have been missing.
     if ended_in_blame && !task.is_explained && journal.signers().is_disjoint(&court.convicts) {
         court.finish_blame(run).await?;

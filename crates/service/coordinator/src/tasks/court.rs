@@ -2,8 +2,9 @@
 //! in the others.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use shardproof_accountable::{Commits, Computation, Computed, Output, Run};
+use shardproof_accountable::{Assignment, Balance, Commits, Computation, Computed, Output, Run};
 use shardproof_protocol::Address;
 
 use super::file;
@@ -40,6 +41,31 @@ impl<'a> Court<'a> {
             && let Some(lack) = self.replay(trial).await?
         {
             self.adjourn(signers, lack);
+        }
+        Ok(())
+    }
+
+    /// Convicts or clears those who signed the helpers of one failed attempt.
+    pub async fn weigh(
+        &mut self,
+        mut balance: Balance,
+        assignment: &Arc<Assignment>,
+    ) -> Result<(), Setback> {
+        let mut lacks = BTreeMap::new();
+        while let Some(sums) = balance.next_sums(assignment, &self.uncleared()) {
+            let step = Compute::new(sums, &self.places);
+            match self.compute(&step).await? {
+                Ok(sums) => {
+                    let trial = balance.summed(sums, assignment, &self.uncleared());
+                    let (signers, trial) = trial.unzip();
+                    self.judge(signers.unwrap_or_default(), trial).await?;
+                }
+                Err(lack) => lacks.extend(step.computation.reads().map(|it| (it.chunk, lack))),
+            }
+        }
+        let in_doubt = balance.in_doubt(assignment, &self.uncleared());
+        for (chunk, lack) in lacks.into_iter().filter(|(chunk, _)| in_doubt.contains(chunk)) {
+            self.adjourn(balance.signer(chunk).into_iter().collect(), lack);
         }
         Ok(())
     }

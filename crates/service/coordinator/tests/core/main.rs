@@ -15,6 +15,7 @@ mod quota;
 mod receipts;
 mod recovery;
 mod rig;
+mod second_liars;
 mod service;
 mod shown;
 mod slicing;

@@ -17,10 +17,10 @@ use shardproof_protocol::{
     Address, Identity, Note, Reply, Request, SignedReceipt, Workbench,
     api::{Credit, Receipt},
 };
-use shardproof_prover::{Answer, fixture::Fixture};
+use shardproof_prover::{Answer, History, fixture::Fixture};
 use shardproof_scheduler::Answered;
 use shardproof_store::{Blobs, Write};
-use shardproof_verifier::format_public;
+use shardproof_verifier::{Fr, format_public};
 
 use crate::rig::{CIRCUIT, Store, job, packed_alone};
 
@@ -37,6 +37,10 @@ pub enum Says {
     /// A table whose selectors are false alike in all groups, though the gate keeps its value in
     /// groups 1 and 2. Other steps are true.
     FalseSelectors,
+    /// What [`Trial::forged`] has.
+    Forged,
+    /// A grid with one false value, which only the next round depends on.
+    OffTheCube,
 }
 
 /// A request, as a script sees it.
@@ -73,6 +77,8 @@ pub struct Trial {
     pub is_cancelled_in_blame: bool,
     /// Whether the tenant skips the batch, once nothing else is left to happen.
     pub is_skipped: bool,
+    /// The answers of [`Says::Forged`].
+    pub forged: History,
     pub seed: [u8; 32],
     pub rules: Rules,
     /// Whether each verdict's record is destroyed when its leader dies.
@@ -133,6 +139,7 @@ impl Trial {
             cancelled_at: None,
             is_cancelled_in_blame: false,
             is_skipped: false,
+            forged: History::new(),
             seed: [0; 32],
             rules: Rules::default(),
             loses_verdicts: false,
@@ -143,7 +150,7 @@ impl Trial {
     }
 
     pub async fn run(&mut self, script: impl Fn(Turn) -> (u8, Says)) -> Receipt {
-        let mut first = Proving::recover(0, Rules::default(), [0; 32], Default::default());
+        let mut first = Proving::recover(0, self.rules.clone(), [0; 32], Default::default());
         self.store.apply(vec![first.start(self.spec.clone(), self.manifest.clone())]);
         loop {
             let verdicts = self.store.0.iter_mut().filter(|(key, _)| key.starts_with("verdict/"));
@@ -235,9 +242,15 @@ impl Trial {
 
     fn answer(&self, request: &Request, says: Says) -> Bytes {
         let (cut, chunk) = match says {
-            Says::Truth | Says::FalseSelectors => (&self.cuts[0], request.place.chunk),
+            Says::Truth | Says::FalseSelectors | Says::OffTheCube => {
+                (&self.cuts[0], request.place.chunk)
+            }
             Says::Garbage => (&self.cuts[0], (request.place.chunk + 1) % CHUNKS),
             Says::OtherWitness => (&self.cuts[1], request.place.chunk),
+            Says::Forged => {
+                let (_, all) = self.forged.iter().find(|it| it.0 == request.query).unwrap();
+                return all[request.place.chunk as usize].to_bytes().into();
+            }
             Says::Malformed => return "malformed".into(),
         };
         let truth = |chunk| {
@@ -259,6 +272,9 @@ impl Trial {
             });
             (rows[0], rows[1], rows[4]) =
                 (rows[0] + b - d, rows[1] + c - a, rows[4] + a * d - b * c);
+        }
+        if let (Answer::Grid(values), Says::OffTheCube) = (&mut answer, says) {
+            values[2] += Fr::from(1);
         }
         answer.to_bytes().into()
     }
