@@ -83,6 +83,11 @@ impl Client {
         Ok(try_join_all(reads).await?.into_iter().flatten().collect())
     }
 
+    /// One page of one cell's feed of verdicts, from this number on.
+    pub async fn verdict_page(&self, from: u64) -> Result<Vec<VerdictSummary>, Error> {
+        self.transport.get(&self.path("verdicts", from.into())).await
+    }
+
     /// One page of one cell's feed of receipts, from this place on.
     pub async fn receipt_page(&self, from: ReceiptCursor) -> Result<Vec<NumberedReceipt>, Error> {
         self.transport.get(&self.path("receipts", from)).await
@@ -99,10 +104,8 @@ impl Client {
     }
 
     async fn verdict_feed(&self, from: u64) -> Result<Vec<VerdictSummary>, Error> {
-        let page = |from: u64| async move {
-            self.transport.get(&self.path("verdicts", from.into())).await
-        };
-        feed(from, page, |verdict: &VerdictSummary| verdict.number + 1).await
+        feed(from, |from| self.verdict_page(from), |verdict: &VerdictSummary| verdict.number + 1)
+            .await
     }
 
     async fn receipt_feed(&self, from: ReceiptCursor) -> Result<Vec<NumberedReceipt>, Error> {

@@ -23,6 +23,9 @@ enum Action {
     Fetch {
         /// As verdicts lists it.
         evidence: Digest,
+        /// Ask only the verdict's own cell, which needs no other to answer [default: every cell].
+        #[arg(long, value_name = "N")]
+        cell: Option<u32>,
         /// Where to write the bundle.
         #[arg(long)]
         out: PathBuf,
@@ -34,8 +37,11 @@ enum Action {
 pub fn run(args: Args, output: Output) -> Result<Outcome> {
     match args.action {
         Action::Verify { bundle } => verify(&bundle, output),
-        Action::Fetch { evidence, out, service } => {
-            let bundle = service.call(async |client| Ok(client.evidence(evidence).await?))?;
+        Action::Fetch { evidence, cell, out, service } => {
+            let bundle = service.call(async |client| {
+                let own = cell.map(|cell| client.in_cell(cell));
+                Ok(own.unwrap_or(client).evidence(evidence).await?)
+            })?;
             files::write(&out, &bundle)?;
             output.yes(json!({ "bytes": bundle.len() }), format_args!("wrote {}", out.display()))
         }

@@ -93,7 +93,7 @@ pub enum Command {
     Autoscale(autoscale::Args),
     Cells(cells::Args),
     /// List the workers that were convicted, and their evidence. A tenant sees those of its own jobs.
-    Verdicts(Feed),
+    Verdicts(verdicts::Args),
     Receipts(receipts::Args),
     Tally(tally::Args),
     Claim(claim::Args),

@@ -2,19 +2,33 @@ use anyhow::Result;
 use futures::future::try_join_all;
 use shardproof_protocol::api::VerdictSummary;
 
-use crate::feed::{Feed, export, numbered};
+use crate::feed::{Feed, Source, export, numbered};
 use crate::output::{Outcome, Output};
 use crate::service::lines;
 
-pub fn run(Feed { part, csv, service }: Feed, output: Output) -> Result<Outcome> {
+#[derive(clap::Args)]
+pub struct Args {
+    // It bounds the output, and is no trade-off. See journal/bugs/judges-read-all-or-nothing.md.
+    /// Stop after one page of each feed. Go on with --from, until no verdict comes.
+    #[arg(long, conflicts_with = "csv")]
+    one_page: bool,
+    #[command(flatten)]
+    feed: Feed,
+}
+
+pub fn run(args: Args, output: Output) -> Result<Outcome> {
+    let Args { one_page, feed: Feed { part, csv, service } } = args;
     service.call(async |client| {
         let sources = part.sources(&client).await?;
         if csv {
             return output
                 .raw(&export(&sources, async |it| it.client.verdicts_csv(it.from).await).await?);
         }
-        let verdicts =
-            try_join_all(sources.iter().map(|it| it.client.verdicts(it.from))).await?.concat();
+        let read = async |it: &Source| match one_page {
+            true => it.client.verdict_page(it.from).await,
+            false => it.client.verdicts(it.from).await,
+        };
+        let verdicts = try_join_all(sources.iter().map(read)).await?.concat();
         output.yes(&verdicts, lines(&verdicts, "no verdicts", line))
     })
 }

@@ -20,7 +20,7 @@ use crate::Charge;
 /// The dearest chunk that a service takes needs under half of it, with its bundle.
 const MAX_MEMORY_BYTES: u64 = 8 << 30;
 const MAX_TIME: Duration = Duration::from_secs(1800);
-/// About 200,000 verdicts.
+/// Far more than a page of verdicts.
 const MAX_OUTPUT_BYTES: u64 = 64 << 20;
 const MAX_COMPLAINT_BYTES: u64 = 64 << 10;
 
@@ -40,13 +40,23 @@ impl Clerk {
         Ok(Self { binary, service, kernels: [fastest.to_string(), portable.to_string()] })
     }
 
-    /// Those of every cell.
-    pub(super) async fn verdicts(&self) -> Result<Vec<VerdictSummary>> {
-        answer(self.command(["verdicts"]).envs(self.service.clone())).await
+    /// How many cells the service has. Only the leader of cell 0 can say.
+    pub(super) async fn cells(&self) -> Result<u32> {
+        let cells: Vec<IgnoredAny> =
+            answer(self.command(["cells"]).envs(self.service.clone())).await?;
+        Ok(cells.len() as u32)
     }
 
-    pub(super) async fn fetch(&self, evidence: Digest, bundle: &Path) -> Result<()> {
-        let mut fetch = self.command(["evidence", "fetch", &evidence.to_string(), "--out"]);
+    /// One page of a cell's feed.
+    pub(super) async fn verdicts(&self, cell: u32, from: u64) -> Result<Vec<VerdictSummary>> {
+        let (cell, from) = (cell.to_string(), from.to_string());
+        let mut page = self.command(["verdicts", "--one-page", "--cell", &cell, "--from", &from]);
+        answer(page.envs(self.service.clone())).await
+    }
+
+    pub(super) async fn fetch(&self, cell: u32, evidence: Digest, bundle: &Path) -> Result<()> {
+        let (cell, evidence) = (cell.to_string(), evidence.to_string());
+        let mut fetch = self.command(["evidence", "fetch", &evidence, "--cell", &cell, "--out"]);
         answer::<IgnoredAny>(fetch.arg(bundle).envs(self.service.clone())).await.map(drop)
     }
 

@@ -4,6 +4,7 @@
 //! Whatever comes from the service is read and replayed by [children](Clerk), which may hang or die.
 
 mod adjourned;
+mod cases;
 mod clerk;
 mod courier;
 mod docket;
@@ -17,12 +18,15 @@ use std::time::Duration;
 use alloy_primitives::U256;
 use alloy_provider::Provider;
 use anyhow::{Context, Result, ensure};
+use futures::future::select_all;
 use shardproof_circuit::Digest;
-use shardproof_protocol::{Address, Identity};
+use shardproof_protocol::{Address, Identity, api::MAX_CELLS};
 use shardproof_relay::Signer;
-use tokio::time::{Instant, error::Elapsed, sleep};
+use tokio::sync::{Semaphore, watch};
+use tokio::time::{error::Elapsed, timeout};
 
 use adjourned::Adjourned;
+use cases::{Cases, Held};
 pub use clerk::Clerk;
 use courier::Courier;
 use docket::Docket;
@@ -38,6 +42,8 @@ const OBJECTION_GAS: u64 = 100_000;
 const STALE_AFTER_SECONDS: u64 = 3600;
 /// In periods: how long the service has to give a bundle, before another judge is asked for it.
 const HEAD_START: u32 = 6;
+/// How long the service has to list its cells, or to show that it has one.
+const SURVEY: Duration = Duration::from_secs(10);
 
 /// What a judge is started with.
 pub struct Config {
@@ -63,6 +69,12 @@ struct Judge {
     /// Its own among a worker's objections.
     bit: u8,
     docket: Docket,
+    /// How many cells the service is known to have.
+    cells: watch::Sender<u32>,
+    /// `None` until the chain has been read.
+    held: watch::Sender<Option<Held>>,
+    /// However many cells there are, their bundles take the memory of one replay.
+    bench: Semaphore,
 }
 
 /// Fails only at the start.
@@ -75,9 +87,11 @@ pub async fn run(config: Config) -> Result<Infallible> {
     let seat = seat.with_context(|| format!("{address} is not one of this contract's judges"))?;
     let signer = Signer::from_key(&hex::encode(config.key.secret()))?;
     let wallet = Wallet::dedicated(signer, config.max_fee);
-    let judge = Judge { config, wallet, bit: 1 << seat, docket };
+    let (cells, held, bench) = (watch::Sender::new(1), watch::Sender::new(None), Semaphore::new(1));
+    let judge = Judge { config, wallet, bit: 1 << seat, docket, cells, held, bench };
     tracing::info!(%address, "judge started");
-    let (mut adjourned, mut handed) = (Adjourned::new(period), Adjourned::new(period));
+    let (mut handed, mut probed, mut round) = (Adjourned::new(period), 0, 0..);
+    let feeds = select_all((0..MAX_CELLS).map(|cell| Box::pin(judge.follow(cell))));
     let Config { market, key, contract, .. } = &judge.config;
     let courier =
         Courier { market, key, contract: Address(contract.address.into()), panel, period };
@@ -85,8 +99,10 @@ pub async fn run(config: Config) -> Result<Infallible> {
     let ask = async || judge.ask_others(&courier, &mut lacked, &mut asked).await;
     let serve = async || courier.serve(|holding| judge.docket.find(holding)).await;
     tokio::select! {
-        never = repeat("objecting", period, async || judge.object().await) => Ok(never),
-        never = repeat("hearing", period, async || judge.hear_all(&mut adjourned).await) => Ok(never),
+        never = repeat("objecting", period, async || judge.object(round.next().unwrap_or(0)).await) => Ok(never),
+        never = repeat("reading the stakes", period, async || judge.read_stakes().await) => Ok(never),
+        never = repeat("finding the cells", period, async || judge.survey(&mut probed).await) => Ok(never),
+        (never, ..) = feeds => Ok(never),
         never = repeat("reading its folder", period, async || judge.hear_handed(&mut handed).await) => Ok(never),
         never = repeat("voting", period, async || judge.send_votes().await) => Ok(never),
         never = repeat("asking other judges", period * HEAD_START, ask) => Ok(never),
@@ -96,7 +112,7 @@ pub async fn run(config: Config) -> Result<Infallible> {
 
 impl Judge {
     /// Others' objections count for nothing here, since a colluder may take its own back.
-    async fn object(&self) -> Result<()> {
+    async fn object(&self, round: usize) -> Result<()> {
         let Config { contract, max_fee, .. } = &self.config;
         let block = contract.latest().await?;
         let mut accused = Vec::from_iter(contract.accused(block).await?);
@@ -110,26 +126,31 @@ impl Judge {
                 _ => {}
             }
         }
-        each(unproved.chunks(OBJECTIONS_AT_ONCE), async |workers| {
+        let objected = each(unproved.chunks(OBJECTIONS_AT_ONCE), async |workers| {
             let keys = workers.iter().map(|worker| worker.0.into()).collect();
             self.wallet.send(contract, calls::objectToAllCall { keys }, U256::ZERO).await?;
             tracing::warn!(?workers, "objected: no bundle here convicts them");
             Ok(())
         })
-        .await?;
-        // One in each round, so that no number of these holds up an objection.
-        if let Some(worker) = proved.first() {
+        .await;
+        // One in each round, so that no number of these holds up an objection. They take turns, so
+        // that one which fails holds up no other.
+        let next = round.checked_rem(proved.len()).filter(|_| objected.is_ok());
+        let taken_back = each(next.map(|at| proved[at]), async |worker| {
             let call = calls::objectCall { worker: worker.0.into(), objects: false };
             self.wallet.send(contract, call, U256::ZERO).await?;
             tracing::info!(%worker, "took back an objection");
-        }
+            Ok(())
+        })
+        .await;
+        // These come first, since they say why a transaction fails.
         let account = self.wallet.account();
         let funds = contract.node.get_balance(account).await.map_err(|it| contract.describe(it))?;
         let wanted = U256::from(*max_fee) * U256::from(OBJECTION_GAS);
         ensure!(funds >= wanted, "{account} needs {} to be sure of objecting", ether(wanted));
         let is_recent = unix_seconds().saturating_sub(block.time) < STALE_AFTER_SECONDS;
         ensure!(is_recent, "the node is behind, and may be hiding an accusation");
-        Ok(())
+        objected.and(taken_back)
     }
 
     /// A duty of its own, so that no service can hold it up.
@@ -138,27 +159,52 @@ impl Judge {
         self.docket.hear_handed(&self.config.key, adjourned, replay).await
     }
 
-    /// The feeds are read from their start, since a restore numbers them again.
-    async fn hear_all(&self, adjourned: &mut Adjourned<(Address, Digest)>) -> Result<()> {
-        let Config { contract, clerk, period, .. } = &self.config;
-        let start = Instant::now();
-        let mut verdicts = clerk.verdicts().await?;
-        // However long the feeds grow, reading them takes a small part of the time.
-        let rest = (start.elapsed() * 5).min(*period * 60).saturating_sub(*period);
-        verdicts.retain(|it| !self.docket.has(it.evidence));
-        if !verdicts.is_empty() {
-            let staked = contract.staked(contract.latest().await?).await?;
-            verdicts.retain(|it| staked.get(&it.worker).is_some_and(crate::Worker::is_held));
+    async fn read_stakes(&self) -> Result<()> {
+        let contract = &self.config.contract;
+        let mut staked = contract.staked(contract.latest().await?).await?;
+        staked.retain(|_, state| state.is_held());
+        self.held.send_replace(Some(Held::new(staked.into_keys().collect())));
+        Ok(())
+    }
+
+    /// While cell 0 cannot list the others, one more is `probed` in each round.
+    async fn survey(&self, probed: &mut u32) -> Result<()> {
+        let (clerk, known) = (&self.config.clerk, *self.cells.borrow());
+        let listed = timeout(SURVEY, clerk.cells()).await.context("cell 0 is away").flatten();
+        let mut count = listed.as_ref().map_or(known, |&listed| listed.max(known));
+        if listed.is_err() {
+            *probed = if (known..MAX_CELLS - 1).contains(probed) { *probed + 1 } else { known };
+            if let Ok(Ok(_)) = timeout(SURVEY, clerk.verdicts(*probed, 0)).await {
+                count = *probed + 1;
+            }
         }
-        let cases = verdicts.iter().map(|it| (it.worker, it.evidence)).collect();
+        self.cells.send_replace(count);
+        listed.map(drop)
+    }
+
+    /// Each cell is a duty of its own, so that one which is away holds up no other's verdicts.
+    async fn follow(&self, cell: u32) -> Infallible {
+        let (Config { clerk, period, .. }, duty) = (&self.config, format!("hearing-{cell}"));
+        drop(self.cells.subscribe().wait_for(|&count| cell < count).await);
+        let (mut cases, mut adjourned) = (Cases::default(), Adjourned::new(*period));
         let hear = async |&(worker, evidence): &(Address, Digest)| {
-            let fetch = async |bundle: &Path| clerk.fetch(evidence, bundle).await.and(Ok(evidence));
-            let heard = self.hear(worker, "hearing", fetch).await;
+            let mut turn = None;
+            let fetch = async |bundle: &Path| {
+                clerk.fetch(cell, evidence, bundle).await?;
+                turn.replace(self.bench.acquire().await?);
+                Ok(evidence)
+            };
+            let heard = self.hear(worker, &duty, fetch).await;
             heard.with_context(|| format!("{evidence} about {worker}"))
         };
-        adjourned.hear_due(cases, hear).await;
-        sleep(rest).await;
-        Ok(())
+        let round = async || {
+            let Some(held) = self.held.borrow().clone() else { return Ok(()) };
+            let read = cases.read(held, async |from| clerk.verdicts(cell, from).await).await;
+            let unheard = cases.all().filter(|&(_, evidence)| !self.docket.has(evidence));
+            adjourned.hear_due(unheard.collect(), &hear).await;
+            read
+        };
+        repeat(&duty, *period, round).await
     }
 
     /// For the bundles that it lacks, and `lacked` a round ago. A restore may have lost their verdicts.
