@@ -123,12 +123,13 @@ impl Test {
         })
     }
 
-    /// What the sums of a test [of sums](Self::of_sums) should be. It takes the same `inputs`.
-    pub fn true_sums<'a>(
+    /// The answer of a test [of sums](Self::of_sums), with the true ones. It takes the same `inputs`.
+    pub fn with_true_sums<'a>(
         &self,
         inputs: impl IntoIterator<Item = (InputKind, &'a [u8])>,
-    ) -> Result<Vec<Fr>, Refusal> {
-        self.sums_of(&mut Chunk::from_inputs(self.place, inputs)?)
+    ) -> Result<Answer, Refusal> {
+        let sums = self.sums_of(&mut Chunk::from_inputs(self.place, inputs)?)?;
+        Ok(Answer::Helper { commitments: self.answer.points().into(), sums })
     }
 
     fn sums_of(&self, truth: &mut Chunk) -> Result<Vec<Fr>, Refusal> {

@@ -70,9 +70,8 @@ impl Balance {
     ) -> Option<(BTreeSet<Address>, Computation)> {
         let Learnt::Summed { chunk, truth } = learnt else { return None };
         let is_explained = self.theirs(uncleared).contains(&chunk);
-        let Answer::Helper { sums, .. } = &mut self.answers[chunk as usize] else { return None };
-        let is_false = *sums != truth;
-        *sums = truth;
+        let is_false = self.answers[chunk as usize] != truth;
+        self.answers[chunk as usize] = truth;
         self.claimed.remove(&chunk);
         let attempt = Attempt { assignment, passed: &self.attempt };
         let signers = attempt.signers(chunk);
@@ -93,6 +92,11 @@ impl Balance {
         let do_cancel = theirs.is_empty()
             && helper_sums_cancel(key, asked.array(), public, asked.query(), &self.answers);
         if do_cancel { BTreeSet::new() } else { &self.claimed - &theirs }
+    }
+
+    /// Whether one of those is sure to be false, if there are any.
+    pub fn is_conclusive(&self, uncleared: &BTreeSet<Address>) -> bool {
+        self.theirs(uncleared).is_empty()
     }
 
     /// Who signed this chunk's helpers.

@@ -12,7 +12,7 @@ use shardproof_prover::{
     Answer, Combiner, Diagnosis, Footprint, History, InputKind, Progress, Refusal, Test, diagnose,
     misfits, sums_fit,
 };
-use shardproof_verifier::{Fr, VerifiedProof, verify};
+use shardproof_verifier::{VerifiedProof, verify};
 
 use super::{Assignment, Entry, Pin, inquiries::Alibi};
 use crate::{Address, Evidence, Judge, Mistrial, Reply, Request, Testimony, Verdict, WrongInput};
@@ -133,7 +133,7 @@ pub(crate) enum Learnt {
     },
     Summed {
         chunk: u32,
-        truth: Vec<Fr>,
+        truth: Answer,
     },
     Settled {
         request: Arc<Request>,
@@ -316,7 +316,7 @@ impl Computation {
                     (*chunk, inputs.iter().map(|(kind, _, all)| (*kind, &all[..])));
                 let learnt = match kind {
                     Kind::Sums(..) => {
-                        test.true_sums(inputs).map(|truth| Learnt::Summed { chunk, truth })
+                        test.with_true_sums(inputs).map(|truth| Learnt::Summed { chunk, truth })
                     }
                     _ => test.passes(inputs).map(|passes| Learnt::Tested { chunk, passes }),
                 };

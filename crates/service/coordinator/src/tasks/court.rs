@@ -63,6 +63,9 @@ impl<'a> Court<'a> {
                 Err(lack) => lacks.extend(step.computation.reads().map(|it| (it.chunk, lack))),
             }
         }
+        // A proved run's slices never come back, so only a sign of a lie costs their signers pay.
+        let is_conclusive = balance.is_conclusive(&self.uncleared());
+        lacks.retain(|_, lack| is_conclusive || *lack != Lack::Slice);
         let in_doubt = balance.in_doubt(assignment, &self.uncleared());
         for (chunk, lack) in lacks.into_iter().filter(|(chunk, _)| in_doubt.contains(chunk)) {
             self.adjourn(balance.signer(chunk).into_iter().collect(), lack);

@@ -155,7 +155,6 @@ fn a_consistent_run_with_no_helper_column_is_found() {
                 *answer = lazy.answer(query);
             }
         });
-        let check = if schedule.0.is_empty() { Check::Evaluation } else { Check::SumCheck };
-        assert_eq!(found, (false, vec![(2, check)]));
+        assert_eq!(found, (false, vec![(2, Check::SumCheck)]));
     }
 }
