@@ -48,7 +48,6 @@ mod workers;
 
 use anyhow::Result;
 
-use crate::feed::Feed;
 use crate::output::{Outcome, Output};
 
 /// Each command's help is the comment on its `Args`.

@@ -228,21 +228,19 @@ async fn a_liar_is_slashed_though_a_restore_loses_a_verdict_that_one_judge_saw()
     stage.await_slashing(&liar).await.unwrap();
 }
 
-/// The judges start while cell 0 has lost its stores, so nobody can tell them of cell 1.
 #[tokio::test]
 async fn judges_vote_on_the_verdict_of_one_cell_while_another_is_away() {
     let dir = Scratch::new();
-    let mut stage = stage(&dir, &[]).await;
+    let stage = stage(&dir, &[]).await;
     stage.judges.iter().for_each(|(judge, _)| judge.kill());
     let liar = stage.enrol("liar").await.unwrap();
-    stage.tenants.remove(0);
     let _liar = let_lie(&stage, &dir, &liar).await;
-    let feed = stage.operator.in_cell(1);
+    let feed = stage.operator.in_cell(0);
     until("a verdict", async || Ok(!feed.verdicts(0).await?.is_empty())).await.unwrap();
 
     let coordinator = &stage.cluster.coordinators[0];
     coordinator.process.kill();
-    fs::remove_dir_all(coordinator.disk.join("blobs")).unwrap();
+    fs::remove_dir_all(coordinator.disk.join("cells/1")).unwrap();
     coordinator.process.restart().unwrap();
     let (judge, _) = &stage.judges[0];
     judge.restart().unwrap();

@@ -57,7 +57,9 @@ impl Clerk {
     pub(super) async fn fetch(&self, cell: u32, evidence: Digest, bundle: &Path) -> Result<()> {
         let (cell, evidence) = (cell.to_string(), evidence.to_string());
         let mut fetch = self.command(["evidence", "fetch", &evidence, "--cell", &cell, "--out"]);
-        answer::<IgnoredAny>(fetch.arg(bundle).envs(self.service.clone())).await.map(drop)
+        // A bundle that is lost must hold up no other, and the judge will ask again.
+        fetch.arg(bundle).envs(self.service.clone()).env("SHARDPROOF_PATIENCE", "1");
+        answer::<IgnoredAny>(&mut fetch).await.map(drop)
     }
 
     /// A bug in one kernel would mislead every judge alike, so two must find the same true answer.

@@ -167,18 +167,24 @@ impl Judge {
         Ok(())
     }
 
-    /// While cell 0 cannot list the others, one more is `probed` in each round.
+    /// While cell 0 cannot list the others, each round tries the next cell, and `probed` goes
+    /// round those beyond it.
     async fn survey(&self, probed: &mut u32) -> Result<()> {
         let (clerk, known) = (&self.config.clerk, *self.cells.borrow());
         let listed = timeout(SURVEY, clerk.cells()).await.context("cell 0 is away").flatten();
-        let mut count = listed.as_ref().map_or(known, |&listed| listed.max(known));
-        if listed.is_err() {
-            *probed = if (known..MAX_CELLS - 1).contains(probed) { *probed + 1 } else { known };
-            if let Ok(Ok(_)) = timeout(SURVEY, clerk.verdicts(*probed, 0)).await {
-                count = *probed + 1;
+        let found = |count: u32| self.cells.send_modify(|known| *known = count.max(*known));
+        let probe = async |cell| {
+            if let Ok(Ok(_)) = timeout(SURVEY, clerk.verdicts(cell, 0)).await {
+                found(cell + 1);
+            }
+        };
+        match listed {
+            Ok(count) => found(count),
+            Err(_) => {
+                *probed = 1 + if (known..MAX_CELLS - 1).contains(probed) { *probed } else { known };
+                tokio::join!(probe(known), probe(*probed));
             }
         }
-        self.cells.send_replace(count);
         listed.map(drop)
     }
 
