@@ -4,13 +4,13 @@ use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::time::Duration;
 
-use alloy_primitives::{B256, U256};
+use alloy_primitives::{B256, Bytes, U256};
 use alloy_provider::{Provider, RootProvider};
 use alloy_rpc_types_eth::BlockNumberOrTag::{self, Finalized, Latest};
-use alloy_rpc_types_eth::TransactionRequest;
+use alloy_rpc_types_eth::{BlockId, TransactionRequest};
 use alloy_sol_types::SolCall;
 use anyhow::{Context, Result, anyhow, ensure};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use shardproof_protocol::Address;
 use shardproof_relay::{Address as Account, Confirmations, Url, connect};
 
@@ -128,6 +128,26 @@ pub(crate) struct Block {
     pub(crate) time: u64,
 }
 
+impl Block {
+    /// By its hash, so that all that is read of it fits together.
+    pub(crate) fn id(self) -> BlockId {
+        (self.hash, Some(false)).into()
+    }
+}
+
+/// As much of a block's transactions as every chain has.
+#[derive(Debug, Deserialize)]
+struct Body {
+    transactions: Vec<Sent>,
+}
+
+#[derive(Debug, Deserialize)]
+struct Sent {
+    from: Account,
+    to: Option<Account>,
+    input: Bytes,
+}
+
 pub(crate) type Roster = BTreeMap<Address, Worker>;
 
 /// One deployment of the contract, and a node of its chain.
@@ -208,9 +228,43 @@ impl Contract {
         Ok(Block { hash: header.hash, height: header.number, time: header.timestamp })
     }
 
+    /// The input of each call that `account` made to the contract in a block of this `time`.
+    pub(crate) async fn calls_at(
+        &self,
+        time: u64,
+        account: Account,
+        latest: Block,
+    ) -> Result<Vec<Bytes>> {
+        let (mut first, mut end) = (0u64, latest.height);
+        // From the end in steps that double, since a node may have dropped old blocks.
+        let mut step = 1u64;
+        while first < end {
+            let middle = end.saturating_sub(step).max(first.midpoint(end));
+            match self.block(middle.into()).await?.time < time {
+                true => first = middle + 1,
+                false => (end, step) = (middle, step.saturating_mul(2)),
+            }
+        }
+        let mut calls = Vec::new();
+        while first <= latest.height && self.block(first.into()).await?.time == time {
+            let whole = (BlockNumberOrTag::from(first), true);
+            let body = self.node.client().request("eth_getBlockByNumber", whole).await;
+            let Body { mut transactions } = body.map_err(|error| self.describe(error))?;
+            transactions.retain(|it| (it.from, it.to) == (account, Some(self.address)));
+            calls.extend(transactions.into_iter().map(|it| it.input));
+            first += 1;
+        }
+        Ok(calls)
+    }
+
     /// Every worker that had staked by then. It is empty before the contract was deployed.
     pub(crate) async fn staked(&self, at: Block) -> Result<Roster> {
         Ok(self.list(at, false).await?.unwrap_or_default())
+    }
+
+    /// The same at a block that must have the contract.
+    pub(crate) async fn roster(&self, at: Block) -> Result<Roster> {
+        self.list(at, false).await?.ok_or_else(|| self.missing())
     }
 
     /// Every worker that had been accused by then.
@@ -237,12 +291,11 @@ impl Contract {
         self.read_if_deployed(at, call).await?.ok_or_else(|| self.missing())
     }
 
-    /// By the block's hash, so that all that is read of it fits together.
     async fn read_if_deployed<C: SolCall>(&self, at: Block, call: C) -> Result<Option<C::Return>> {
         let what = || format!("cannot read {} of {}", C::SIGNATURE, self.address);
         let request =
             TransactionRequest::default().to(self.address).input(call.abi_encode().into());
-        let answer = self.node.call(request).block((at.hash, Some(false)).into()).await;
+        let answer = self.node.call(request).block(at.id()).await;
         let answer = answer.map_err(|error| self.describe(error)).with_context(what)?;
         (!answer.is_empty()).then(|| C::abi_decode_returns(&answer).with_context(what)).transpose()
     }

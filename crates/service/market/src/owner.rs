@@ -1,6 +1,6 @@
 //! What a worker's owner does. Each step can be repeated after an interruption.
 
-use alloy_primitives::U256;
+use alloy_primitives::{TxHash, U256};
 use alloy_sol_types::SolValue;
 use anyhow::{Result, bail, ensure};
 use shardproof_accountable::Domain;
@@ -28,7 +28,8 @@ pub async fn deposit(
     let body = (U256::from(terms.chain), contract.address, wallet.account()).abi_encode();
     let consent = key.sign(Domain::Stake, &body).0.into();
     let call = calls::stakeCall { worker: worker.0.into(), consent };
-    wallet.send(contract, call, amount).await.map(drop)
+    let sent = wallet.send(contract, call, amount).await;
+    unless_done(sent, async || Ok(contract.worker(worker).await?.owner == wallet.account())).await
 }
 
 /// What the market says, with nothing as posted that the contract lacks. A reorganization may have
@@ -55,7 +56,8 @@ pub async fn collect(
     if !due.is_zero() {
         let call =
             calls::collectCall { worker: worker.0.into(), earned: pay.posted, path: pay.path };
-        wallet.send(contract, call, U256::ZERO).await?;
+        let sent = wallet.send(contract, call, U256::ZERO).await;
+        unless_done(sent, async || Ok(contract.paid(worker).await? >= pay.posted)).await?;
     }
     Ok(due)
 }
@@ -65,7 +67,8 @@ pub async fn leave(contract: &Contract, wallet: &Wallet, worker: Address) -> Res
     let known = staked(contract, worker).await?;
     ensure!(known.standing() != Standing::Slashed, "the stake of {worker} was slashed");
     if known.freeAt == 0 {
-        wallet.send(contract, calls::unbondCall { worker: worker.0.into() }, U256::ZERO).await?;
+        let sent = wallet.send(contract, calls::unbondCall { worker: worker.0.into() }, U256::ZERO);
+        unless_done(sent.await, async || Ok(contract.worker(worker).await?.freeAt != 0)).await?;
     }
     Ok(contract.worker(worker).await?.freeAt)
 }
@@ -78,8 +81,19 @@ pub async fn withdraw(contract: &Contract, wallet: &Wallet, worker: Address) -> 
         Standing::Admitted => bail!("{worker} has not left: run `shardproof stake leave` first"),
         _ => {
             let call = calls::withdrawCall { worker: worker.0.into() };
-            wallet.send(contract, call, U256::ZERO).await.map(drop)
+            let sent = wallet.send(contract, call, U256::ZERO).await;
+            let is_back =
+                async || Ok(contract.worker(worker).await?.standing() == Standing::Withdrawn);
+            unless_done(sent, is_back).await
         }
+    }
+}
+
+/// A call fails if an earlier try has done its work meanwhile.
+async fn unless_done(sent: Result<TxHash>, is_done: impl AsyncFn() -> Result<bool>) -> Result<()> {
+    match sent {
+        Err(error) if !is_done().await.unwrap_or(false) => Err(error),
+        _ => Ok(()),
     }
 }
 

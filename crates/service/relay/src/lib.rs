@@ -9,6 +9,7 @@ mod chain;
 mod contract;
 mod fees;
 mod queue;
+mod recut;
 mod relay;
 mod signer;
 mod thrift;
@@ -67,6 +68,8 @@ pub struct Config {
     pub rpc_url: Url,
     /// Where proofs go.
     pub target: Target,
+    /// Whether those are the tenant's spans, in place of its batches.
+    pub spans: bool,
     /// The account that pays. Nothing but relays may use it.
     pub signer: Signer,
     /// When a batch is accepted.

@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 
-use alloy_primitives::{B256, Bytes, U256, keccak256};
+use alloy_primitives::{B256, Bytes, Keccak256, U256, keccak256};
 use serde::Serialize;
 use shardproof_circuit::Digest;
 use shardproof_protocol::api::PublishedProof;
@@ -33,16 +33,39 @@ pub(crate) struct Batch {
     /// Their hash, as both contracts record it.
     pub(crate) statement: B256,
     pub(crate) proof: Bytes,
+    pub(crate) part: Part,
+}
+
+/// How much it is of what the service has under its number.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Part {
+    Whole,
+    /// The end of a span whose start the contract has. It has no proof.
+    Rest,
+    /// One batch of such a rest, with its own proof.
+    Piece,
+}
+
+fn packed(inputs: &[U256]) -> Vec<u8> {
+    inputs.iter().flat_map(U256::to_be_bytes::<32>).collect()
 }
 
 impl Batch {
-    fn new(published: PublishedProof) -> Result<Self, String> {
+    pub(crate) fn new(published: PublishedProof) -> Result<Self, String> {
         let PublishedProof { batch: number, circuit, witnesses, public, proof } = published;
         let inputs: Result<Vec<U256>, _> = public.iter().map(|input| input.parse()).collect();
         let inputs = inputs.or(Err("its public inputs are not numbers"))?;
         let width = inputs.len().checked_div(witnesses.into()).unwrap_or(0);
-        let statement = keccak256(Vec::from_iter(inputs.iter().flat_map(U256::to_be_bytes::<32>)));
-        Ok(Self { number, circuit, inputs, width, statement, proof: proof.into() })
+        let statement = keccak256(packed(&inputs));
+        Ok(Self {
+            number,
+            circuit,
+            inputs,
+            width,
+            statement,
+            proof: proof.into(),
+            part: Part::Whole,
+        })
     }
 
     /// Where it starts and ends, if each witness's first two inputs are an old and a new root.
@@ -128,6 +151,36 @@ impl Queue {
     /// Takes the first batch.
     pub(crate) fn pop(&mut self) -> Option<Batch> {
         self.batches.pop_front().inspect(|_| self.start += 1)
+    }
+
+    /// Takes the first witnesses as one position, if `statement` is that of any number of them.
+    pub(crate) fn pop_witnesses(&mut self, statement: B256) -> bool {
+        let mut hash = Keccak256::new();
+        let found = self.batches.iter().enumerate().find_map(|(at, batch)| {
+            let last = batch.inputs.chunks(batch.width).position(|witness| {
+                hash.update(packed(witness));
+                hash.clone().finalize() == statement
+            });
+            Some((at, (last? + 1) * batch.width))
+        });
+        let Some((whole, inputs)) = found else { return false };
+        let mut last = self.batches.drain(..=whole).next_back().expect("it was found");
+        self.start += 1;
+        let inputs = last.inputs.split_off(inputs);
+        if !inputs.is_empty() {
+            let (statement, proof) = (keccak256(packed(&inputs)), Bytes::new());
+            self.batches.push_front(Batch { inputs, statement, proof, part: Part::Rest, ..last });
+        }
+        true
+    }
+
+    /// Puts `pieces` in the place of the first batch.
+    pub(crate) fn split_first(&mut self, pieces: Vec<Batch>) {
+        self.batches = pieces.into_iter().chain(self.batches.drain(1..)).collect();
+    }
+
+    pub(crate) fn first(&self) -> Option<&Batch> {
+        self.batches.front()
     }
 
     /// The batches from the contract's number `first` on.

@@ -65,7 +65,9 @@ impl Signer {
         let signature = match &self.0 {
             Kind::Local(key) => key.sign_transaction_sync(&mut transaction)?,
             Kind::Remote { signer, url, account } => {
-                let request: TransactionRequest = transaction.clone().into();
+                let mut request: TransactionRequest = transaction.clone().into();
+                // Some signers read the call only under its older name, `data`.
+                request.input.set_both();
                 let call = signer.client().request("eth_signTransaction", [request.from(*account)]);
                 let (Signed::Object { raw } | Signed::Bare(raw)) = call.await.map_err(|error| {
                     // The URL may be a credential.

@@ -76,6 +76,7 @@ pub fn run(args: Args, output: Output) -> Result<Outcome> {
             Some(registry) => Target::Registry(registry, args.verifier),
             None => Target::Rollup(args.rollup.expect("one target is required")),
         },
+        spans: args.series.spans,
         confirmations: args.confirmations,
         cheap_gas: args.cheap_gwei.zip(args.max_wait).map(cheap_gas),
         max_batches: args.max_batches,
@@ -85,7 +86,7 @@ pub fn run(args: Args, output: Output) -> Result<Outcome> {
         at: args.at.or(args.from).unwrap_or(0),
         until: args.until,
     };
-    let (series, noun) = (args.series, args.series.noun());
+    let noun = args.series.noun();
     let report = |accepted: Accepted| {
         let Accepted { batch, position, statement } = accepted;
         let line = match config.target {
@@ -95,8 +96,7 @@ pub fn run(args: Args, output: Output) -> Result<Outcome> {
         // Posting matters more than a closed pipe.
         drop(output.yes(accepted, line));
     };
-    let Err(refusal) =
-        args.service.call(async |client| relay(&series.of(client), &config, report).await)?
+    let Err(refusal) = args.service.call(async |client| relay(&client, &config, report).await)?
     else {
         return Ok(Outcome::Yes);
     };

@@ -10,6 +10,7 @@ use shardproof_worker::IDENTITY_FILE;
 
 use crate::account::Account;
 use crate::output::{Outcome, Output};
+use crate::service::default_cache;
 use crate::staking::{Deployment, FeeCap, key_in};
 
 /// As a worker's owner, stake it in a market's contract, collect its pay and leave.
@@ -82,6 +83,11 @@ impl Whose {
     fn address(self) -> Result<Address> {
         self.worker.map_or_else(|| Ok(key_in(&self.dir)?.address()), Ok)
     }
+
+    /// Where a call that waits to be mined is noted.
+    fn notes(&self) -> PathBuf {
+        self.worker.and_then(|_| default_cache()).unwrap_or_else(|| self.dir.clone())
+    }
 }
 
 #[derive(clap::Args)]
@@ -95,8 +101,8 @@ struct Payment {
 }
 
 impl Payment {
-    fn open(self) -> Result<(Contract, Wallet)> {
-        let wallet = Wallet::shared(self.account.signer()?, self.fees.max_fee_gwei);
+    fn open(self, notes: PathBuf) -> Result<(Contract, Wallet)> {
+        let wallet = Wallet::shared(self.account.signer()?, self.fees.max_fee_gwei, notes);
         Ok((self.deployment.contract()?, wallet))
     }
 }
@@ -112,7 +118,7 @@ pub fn run(Args { action }: Args, output: Output) -> Result<Outcome> {
 async fn act(action: Action, output: Output) -> Result<Outcome> {
     match action {
         Action::Deposit { dir, ether: amount, payment } => {
-            let (contract, wallet) = payment.open()?;
+            let (contract, wallet) = payment.open(dir.clone())?;
             let key = Identity::load_or_create(dir.join(IDENTITY_FILE))?;
             owner::deposit(&contract, &wallet, &key, amount).await?;
             let (worker, owner) = (key.address(), wallet.account());
@@ -123,19 +129,20 @@ async fn act(action: Action, output: Output) -> Result<Outcome> {
             status(&deployment.contract()?, market_url, worker.address()?, output).await
         }
         Action::Collect { worker, market_url, payment } => {
-            let ((contract, wallet), market) = (payment.open()?, Counter::new(&market_url)?);
+            let ((contract, wallet), market) =
+                (payment.open(worker.notes())?, Counter::new(&market_url)?);
             let wei = owner::collect(&contract, &wallet, &market, worker.address()?).await?;
             let text = format_args!("sent {} to the owner", ether(wei));
             output.yes(json!({ "collected": wei.to_string() }), text)
         }
         Action::Leave { worker, payment } => {
-            let (contract, wallet) = payment.open()?;
+            let (contract, wallet) = payment.open(worker.notes())?;
             let free_at = owner::leave(&contract, &wallet, worker.address()?).await?;
             let text = format!("it has left; `stake withdraw` frees the stake {}", when(free_at)?);
             output.yes(json!({ "free_at": free_at }), text)
         }
         Action::Withdraw { worker, payment } => {
-            let (contract, wallet) = payment.open()?;
+            let (contract, wallet) = payment.open(worker.notes())?;
             owner::withdraw(&contract, &wallet, worker.address()?).await?;
             output.yes(json!({ "standing": Standing::Withdrawn }), "the owner has the stake back")
         }

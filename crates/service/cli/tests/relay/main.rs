@@ -1,11 +1,15 @@
 //! `shardproof relay` between a real cluster and anvil, or Hardhat.
 
 mod bad_nodes;
+#[path = "../common/node.rs"]
+mod node;
 mod noir;
+mod recut;
 mod registry;
 mod rig;
 mod signers;
 mod specification;
+mod stalls;
 mod upgrade;
 mod waiting;
 

@@ -24,16 +24,20 @@ fn methods() -> Value {
         "gas": uint, "value": uint, "input": bytes, "accessList": { "const": [] },
         "maxFeePerGas": uint, "maxPriorityFeePerGas": uint,
     }));
+    // A signer also gets the call under its older name.
+    let mut unsigned = transaction.clone();
+    unsigned["properties"]["data"] = bytes.clone();
     json!({
         "eth_call": [transaction, block],
         "eth_chainId": [],
         "eth_estimateGas": [transaction, height],
         "eth_feeHistory": [uint, height, { "type": "array", "items": { "type": "number" } }],
+        "eth_getBalance": [address, block],
         "eth_getBlockByNumber": [height, { "type": "boolean" }],
         "eth_getTransactionCount": [address, block],
         "eth_getTransactionReceipt": [hash],
         "eth_sendRawTransaction": [bytes],
-        "eth_signTransaction": [transaction],
+        "eth_signTransaction": [unsigned],
     })
 }
 

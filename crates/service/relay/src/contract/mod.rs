@@ -3,7 +3,7 @@
 mod registry;
 mod rollup;
 
-use alloy_primitives::U256;
+use alloy_primitives::{B256, U256};
 use alloy_sol_types::SolError;
 use anyhow::Result;
 
@@ -36,8 +36,8 @@ pub(crate) trait Contract {
 
     async fn state(&self, block: Block, queue: &Queue) -> Result<State>;
 
-    /// Whether this is the batch that `state` counts at `position`.
-    async fn has(&self, state: State, position: u64, batch: &Batch) -> Result<bool>;
+    /// The statement that `state` counts at `position`, where the queue has `queued`.
+    async fn statement(&self, state: State, position: u64, queued: &Batch) -> Result<B256>;
 
     /// Tries these batches as the next after `state`, whose last is `before` if that is not
     /// confirmed. The inner error says why the contract will never take them.

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use alloy_primitives::{Address, U256};
+use alloy_primitives::{Address, B256, U256};
 use alloy_sol_types::{SolCall, sol};
 use anyhow::{Context, Result, ensure};
 use shardproof_circuit::Digest;
@@ -111,8 +111,8 @@ impl Contract for Registry<'_> {
         }
     }
 
-    async fn has(&self, _: State, _: u64, _: &Batch) -> Result<bool> {
-        Ok(true)
+    async fn statement(&self, _: State, _: u64, queued: &Batch) -> Result<B256> {
+        Ok(queued.statement)
     }
 
     async fn rehearse(

@@ -1,6 +1,6 @@
 //! A contract like `contracts/Rollup.sol`, which counts its batches and keeps their last root.
 
-use alloy_primitives::{Bytes, U256};
+use alloy_primitives::{B256, Bytes, U256};
 use alloy_sol_types::{SolCall, sol};
 use anyhow::{Result, ensure};
 
@@ -30,7 +30,10 @@ impl Contract for Rollup<'_> {
 
     async fn check(&self, State { block, next_batch, .. }: State) -> Result<()> {
         let at = self.0.config.at;
-        ensure!(at <= next_batch, "the contract has {next_batch} batches, and --at is {at}");
+        ensure!(
+            at <= next_batch || !block.is_recent(),
+            "the contract has {next_batch} batches, and --at is {at}"
+        );
         let first = self.0.read(block, statementOfCall { batch: U256::ZERO }).await;
         ensure!(
             first.map_or_else(|error| !Chain::is_unknown_call(&error), |hash| hash.is_some()),
@@ -49,11 +52,11 @@ impl Contract for Rollup<'_> {
         Ok(State { block, is_deployed: next.is_some(), next_batch: next.unwrap_or(0), root })
     }
 
-    async fn has(&self, state: State, position: u64, batch: &Batch) -> Result<bool> {
+    async fn statement(&self, state: State, position: u64, _: &Batch) -> Result<B256> {
         let call = statementOfCall { batch: U256::from(position) };
         let hash = self.0.read(state.block, call).await?.unwrap_or_default();
         ensure!(!hash.is_zero(), "the node counts batch {position}, and does not have it yet");
-        Ok(hash == batch.statement)
+        Ok(hash)
     }
 
     /// The post has the inputs of the batch `before` too, so the contract takes it only behind that one.
