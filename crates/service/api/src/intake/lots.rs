@@ -24,8 +24,8 @@ use super::pilots::{Name, Pilot, may_fit};
 use super::upload::Upload;
 use super::{bad_request, discard, store_error};
 
-/// The time that each of some witnesses took, or what is wrong with one.
-type Outcome = Result<Duration, SlicedWitness>;
+/// What is wrong with the first bad one of some witnesses.
+type Outcome = Result<(), SlicedWitness>;
 
 /// A batch whose upload is open.
 #[derive(Clone, Copy)]
@@ -48,7 +48,7 @@ impl Stated<'_> {
         let tab = self.upload.leader.open_tab(self.upload.id, self.digest).await?;
         if self.may_fit()
             && pilots.get(&self.name()).is_none()
-            && let Err(bad) = self.calculate_here(&[left.remove(0)]).await?
+            && let (_, Err(bad)) = self.calculate_here(&[left.remove(0)]).await?
         {
             return Ok(bad);
         }
@@ -58,7 +58,7 @@ impl Stated<'_> {
         {
             self.share_out(tab, &pilot, size, left).await?
         } else {
-            self.calculate_here(&left).await?
+            self.calculate_here(&left).await?.1
         };
         if let (Some(tab), Ok(_)) = (tab, &outcome) {
             tab.close().await;
@@ -86,7 +86,8 @@ impl Stated<'_> {
     }
 
     /// Has workers calculate these consecutive witnesses, but for one that is drawn at random. That
-    /// one's time here sets their pay, so neither the tenant nor a worker can bias it.
+    /// one's time here sets their pay, so neither the tenant nor a worker can bias it. It goes first,
+    /// so that no lot is ever on record at another price.
     async fn share_out(
         &self,
         tab: &Arc<Tab>,
@@ -96,34 +97,29 @@ impl Stated<'_> {
     ) -> Result<Outcome, ApiError> {
         // The upload's id was drawn after the inputs had come.
         let at = (u128::from_be_bytes(self.upload.id.0) % left.len() as u128) as usize;
-        let parts = left[..at].chunks(size.into()).chain(left[at + 1..].chunks(size.into()));
-        let lots = Vec::from_iter(parts.map(|part| self.commission(part)));
-        // Up to two lots are short, and all have one price.
-        let fullness = (left.len() - 1) as f64 / (lots.len() * usize::from(size)) as f64;
-        tab.price(pilot.cost(size).mul_f64(fullness)).await;
-        let (calculators, tenant) = (self.calculators.clone(), self.upload.tenant.clone());
-        let run = move |examination| calculators.briefly(&tenant, examination).boxed();
-        let offer = tab.offer(lots, pilot.patience(size), pilot.examiner.clone(), run);
-        let Some(sound) = offer.await? else { return self.calculate_here(&left).await };
-        let drawn = [left.remove(at)];
-        let sample = async {
-            let outcome = self.calculate_here(&drawn).await?;
-            if let Ok(time) = outcome {
-                tab.price(pilot.pay(size, time).mul_f64(fullness)).await;
+        let drawn = left.remove(at);
+        let (time, sample) = self.calculate_here(&[drawn]).await?;
+        if sample.is_err() {
+            // The job names the first bad input, so only the earlier ones still matter.
+            left.truncate(at);
+        }
+        if let Some(time) = time.filter(|_| !left.is_empty()) {
+            let parts = left[..at].chunks(size.into()).chain(left[at..].chunks(size.into()));
+            let lots = Vec::from_iter(parts.map(|part| self.commission(part)));
+            // Up to two lots are short, and all have one price.
+            let fullness = left.len() as f64 / (lots.len() * usize::from(size)) as f64;
+            tab.price(pilot.pay(size, time).mul_f64(fullness)).await;
+            let (calculators, tenant) = (self.calculators.clone(), self.upload.tenant.clone());
+            let run = move |examination| calculators.briefly(&tenant, examination).boxed();
+            let offer = tab.offer(lots, pilot.patience(size), pilot.examiner.clone(), run);
+            if let Some(sound) = offer.await? {
+                let taken = sound.map_ok(|group| self.take(group));
+                let taken = taken.try_buffer_unordered(usize::MAX).boxed().try_concat();
+                let done = BTreeSet::from_iter(taken.await?.into_iter().flatten());
+                left.retain(|witness| !done.contains(witness));
             }
-            Ok::<_, ApiError>(outcome)
-        };
-        let taken = sound.map_ok(|group| self.take(group));
-        let taken = taken.try_buffer_unordered(usize::MAX).boxed().try_concat();
-        let rest = async {
-            let done = BTreeSet::from_iter(taken.await?.into_iter().flatten());
-            left.retain(|witness| !done.contains(witness));
-            self.calculate_here(&left).await
-        };
-        Ok(match tokio::try_join!(sample, rest)? {
-            (_, Err(bad @ SlicedWitness::Bad { witness, .. })) if witness < drawn[0] => Err(bad),
-            (sample, rest) => sample.and(rest),
-        })
+        }
+        Ok(self.calculate_here(&left).await?.1.and(sample))
     }
 
     fn commission(&self, part: &[u16]) -> Commission {
@@ -167,41 +163,50 @@ impl Stated<'_> {
         }
     }
 
-    /// Stores the slices of these witnesses, whose numbers rise.
-    async fn calculate_here(&self, numbers: &[u16]) -> Result<Outcome, ApiError> {
-        if numbers.is_empty() {
-            return Ok(Ok(Duration::ZERO));
-        }
-        let (Self { upload, calculators, record, digest, .. }, count) = (*self, numbers.len());
-        let bad = |at: usize, reason| {
-            let flaw = Flaw::Uncalculated { reason };
-            Ok(Err(SlicedWitness::Bad { digest, witness: numbers[at], flaw }))
+    /// Stores the slices of these witnesses, whose numbers rise. Returns the time that each took, if
+    /// the calculator gave any.
+    async fn calculate_here(
+        &self,
+        mut numbers: &[u16],
+    ) -> Result<(Option<Duration>, Outcome), ApiError> {
+        let (Self { upload, calculators, record, digest, .. }, mut outcome) = (*self, Ok(()));
+        let bad = |witness, reason| {
+            Err(SlicedWitness::Bad { digest, witness, flaw: Flaw::Uncalculated { reason } })
         };
-        let file = upload.leader.calculator_file(record);
-        let calculator = calculators.compiled(&upload.tenant, record.digest, file).await?;
-        let inputs = numbers.iter().map(|&it| self.inputs[usize::from(it)].clone()).collect();
-        let made = match calculators.calculate(&upload.tenant, calculator, inputs).await? {
-            Err(Error::Failed { input, reason }) => return bad(input, reason),
-            made => made.map_err(refusal)?,
+        // Each check leaves only the inputs before the bad one, which may have a flaw of a later check.
+        let made = loop {
+            if numbers.is_empty() {
+                return Ok((None, outcome));
+            }
+            let file = upload.leader.calculator_file(record);
+            let calculator = calculators.compiled(&upload.tenant, record.digest, file).await?;
+            let inputs = numbers.iter().map(|&it| self.inputs[usize::from(it)].clone()).collect();
+            match calculators.calculate(&upload.tenant, calculator, inputs).await? {
+                Err(Error::Failed { input, reason }) => {
+                    (outcome, numbers) = (bad(numbers[input], reason), &numbers[..input]);
+                }
+                made => break made.map_err(refusal)?,
+            }
         };
+        let time = made.time / numbers.len() as u32;
         for (at, witness) in made.witnesses.iter().enumerate() {
             let stated = self.stated(numbers[at], 1);
             let found = witness.public(stated.len() as u32).map_err(bad_request)?;
             if let Some(place) = (0..stated.len()).find(|&it| found[it] != stated[it]) {
                 let (found, stated) = (found[place], stated[place]);
-                return bad(
-                    at,
-                    format!("its public value {place} is {found}, not the stated {stated}"),
-                );
+                let reason =
+                    format!("its public value {place} is {found}, not the stated {stated}");
+                (outcome, numbers) = (bad(numbers[at], reason), &numbers[..at]);
+                break;
             }
         }
-        let (flawed, time) =
-            (slice(upload, numbers, &made.witnesses, digest).await, made.time / count as u32);
+        let flawed = slice(upload, numbers, &made.witnesses[..numbers.len()], digest).await;
         discard(self.node, made);
-        if matches!(flawed, Ok(None)) && self.may_fit() {
+        let outcome = flawed?.map_or(outcome, Err);
+        if outcome.is_ok() && self.may_fit() {
             self.measured(numbers[0], time).await?;
         }
-        Ok(flawed?.map_or(Ok(time), Err))
+        Ok((Some(time), outcome))
     }
 
     /// Every calculation here is a new pilot, so a calculator that has become slower gets more time.

@@ -183,6 +183,36 @@ async fn lots_are_paid_by_the_time_of_their_own_batch_and_not_of_a_quick_one_bef
     .await;
 }
 
+/// Only the first input is true, so it is a lot unless it is the one that is drawn.
+#[tokio::test]
+async fn so_they_are_if_the_input_that_is_drawn_has_a_wrong_statement() {
+    let mut stream = Stream::start(vec![Role::Worker]).await;
+    let operator = stream.service.cluster.operator().unwrap();
+    eventually("a paid lot of a failed batch", async || {
+        // A new leader forgets that the tenant's lots have been in vain.
+        stream.service.cluster.coordinators[0].process.restart().unwrap();
+        eventually("a paid lot", async || !stream.prove().await.is_empty()).await;
+        let slow =
+            |at| (input(16_000_000), Fr::from(if at == 0 { 16_000_099 } else { stream.next }));
+        let failure = stream.send(&(0..INPUTS).map(slow).unzip()).await.failure.unwrap();
+        assert!(failure.reason.starts_with("input 1: its public value"), "{failure:?}");
+        stream.prove().await;
+        let mut feed = operator.receipts(0).await.unwrap().into_iter().map(|it| it.receipt.receipt);
+        let cost = feed.find(|it| !it.proved).and_then(|it| it.costs.last().copied());
+        cost.inspect(|&it| assert!(it > 2000, "{it} µs")).is_some()
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_failed_job_names_its_first_bad_input_whichever_check_that_fails() {
+    let stream = Stream::start(Vec::new()).await;
+    let mut batch = stream.batch();
+    (batch.0[1], batch.0[3]) = (input(7), input(13));
+    let failure = stream.send(&batch).await.failure.unwrap();
+    assert!(failure.reason.starts_with("input 1: its public value"), "{failure:?}");
+}
+
 #[tokio::test]
 async fn the_command_states_its_inputs_and_a_bad_statement_makes_no_job() {
     let Stream { service, circuit, .. } = Stream::start(vec![Role::Worker]).await;
