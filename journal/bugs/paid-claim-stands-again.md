@@ -1,11 +1,15 @@
-# A claim that was paid in full stood again
+# A paid claim stood again once old files were dropped
 
-**How it showed.** A claim was paid in full after a restore. Its run was live again, and ended unproved. `tally` set the claim off against that receipt, and the same claim then stood for as much again.
+**Found by.** An independent test of pay across restores.
 
-**Found by.** An independent review of the clients.
+**How it showed.** The market paid for a lost run, and later kept only its files since the oldest backup. The worker's next claim was owed in full.
 
-**Cause.** A payslip is compared with the receipt by three measures, and under one an unproved receipt is worth nothing. The paid claim was always reduced by all that the receipt earns. So those lines used up the claim, and were claimed too.
+**Cause.** The market had to hold the receipts from the run's start to the `closed` note. Just after a restore there are none, so any files passed.
 
-**Fix.** Under each measure the worker counts as having the greater of the receipt and the paid claim.
+**Fix.** The files must join the end that the note names. They must also reach back before the restore: they have receipt 0, or one of a history in which the run was not closed. The oldest files go first, so whatever paid for the run is then among them. A `closed` note names its history for this.
 
-**Test.** `a_claim_that_was_paid_in_full_does_not_stand_again_however_its_run_ends` in `crates/service/protocol/src/claim.rs`.
+**Options.** A new field for the history would be plainer, but a worker of the last version drops unknown fields as it stores a note, which breaks the signature.
+
+**Cost.** A run that vanished without a restore is paid by hand, if the market has dropped files.
+
+**Tests.** `protocol/tests/paid_once.rs`, and `a_run_is_lost_only_if_…` in `claim.rs`.

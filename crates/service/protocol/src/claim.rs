@@ -4,13 +4,33 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use shardproof_circuit::Digest;
 
 use crate::api::Credit;
+use crate::chain::Chain;
 use crate::{Accepted, Address, Closed, Id, JobName, Note, Payslip, Says, Terms};
 
-/// The `previous` of each receipt that a market holds, by its digest.
-pub type Chain = BTreeMap<Digest, Option<Digest>>;
+/// What a market pays for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Measure {
+    /// Every earned credit.
+    Earned,
+    /// Those of proved runs.
+    Proved,
+    /// What went into the result.
+    Used,
+}
+
+impl Measure {
+    fn of(self, payslip: &Payslip) -> u64 {
+        let used =
+            payslip.lines.iter().filter(|it| matches!(it.2, Credit::Used | Credit::UsedHedge));
+        match self {
+            Self::Used => payslip.cost(used.map(|it| it.1)),
+            Self::Proved if !payslip.proved => 0,
+            Self::Earned | Self::Proved => payslip.earned(),
+        }
+    }
+}
 
 /// All that a worker was told of one run.
 #[derive(Clone, Debug)]
@@ -23,6 +43,8 @@ pub struct Promised {
     pub payslips: Vec<Payslip>,
     /// Each time that the service said that it has no journal of the run.
     pub closed: Vec<Closed>,
+    /// The histories in which it said so.
+    closed_in: BTreeSet<Id>,
     /// The notes of accepted answers that state terms.
     on_terms: Vec<(Terms, Vec<Accepted>)>,
 }
@@ -39,7 +61,7 @@ pub struct Shortfall {
 }
 
 /// A claim on one run that a market has paid. Two that are equal are copies of one.
-#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Settled {
     /// Who was paid.
     pub worker: Address,
@@ -66,12 +88,17 @@ impl Settled {
     pub fn total<'a>(claims: impl IntoIterator<Item = &'a Self>) -> u64 {
         claims.into_iter().fold(0, |sum, claim| claim.cost.saturating_add(sum))
     }
+
+    /// The part of that which is set off against the run's receipt.
+    pub fn advance<'a>(claims: impl IntoIterator<Item = &'a Self>) -> u64 {
+        Self::total(claims.into_iter().filter(|claim| claim.in_full))
+    }
 }
 
 impl Promised {
     fn new(job: JobName) -> Self {
-        let (accepted, payslips, closed, on_terms) = Default::default();
-        Self { job, accepted, payslips, closed, on_terms }
+        let (accepted, payslips, closed, closed_in, on_terms) = Default::default();
+        Self { job, accepted, payslips, closed, closed_in, on_terms }
     }
 
     /// Sorts notes by worker and run. The caller has checked their signatures.
@@ -87,6 +114,7 @@ impl Promised {
                 Says::Payslip(payslip) => promised.payslips.push(payslip.clone()),
                 Says::Closed(closed) => {
                     promised.closed.push(*closed);
+                    promised.closed_in.extend(terms.iter().map(|it| it.stamp.deployment));
                     continue;
                 }
             }
@@ -107,53 +135,67 @@ impl Promised {
         self.on_terms.clear();
     }
 
-    /// For a run of which `chain` has no receipt. If the chain and the notes show that none will
-    /// come, keeps only the answers of which they show it, and returns a payslip with no lines.
-    pub fn write_off(&mut self, chain: &Chain) -> Option<Payslip> {
+    /// The lowest number that a receipt of the run can have.
+    fn first_receipt(&self) -> Option<u64> {
+        let began = self.on_terms.iter().map(|(terms, _)| terms.first_receipt);
+        began.chain(self.payslips.iter().map(|it| it.receipt)).min()
+    }
+
+    /// For a run of which `chain` has no receipt. If the number of a payslip has gone to another,
+    /// returns a payslip with no lines.
+    pub(crate) fn displaced(&self, chain: &Chain) -> Option<Payslip> {
+        let told =
+            self.payslips.last().filter(|it| chain.has(it.cell, it.receipt, &self.closed_in))?;
+        Some(Payslip { lines: Vec::new(), ..told.clone() })
+    }
+
+    /// Likewise if the chain and the notes show that no receipt will come. It keeps only the answers
+    /// of which they show it.
+    pub(crate) fn write_off(&mut self, chain: &Chain) -> Option<Payslip> {
+        let first = self.first_receipt()?;
         let lost_by = |closed: &Closed| {
-            let links = std::iter::successors(closed.last, |digest| *chain.get(digest)?);
-            let held = links.take(chain.len()).take_while(|it| chain.contains_key(it)).count();
-            let lost = self.on_terms.iter().filter(|(Terms { stamp, first_receipt, .. }, _)| {
-                stamp.deployment == closed.stamp.deployment
-                    && stamp.at < closed.stamp.at
-                    && closed.receipts.saturating_sub(*first_receipt) <= held as u64
+            let lost = self.on_terms.iter().filter(|(Terms { stamp, .. }, _)| {
+                stamp.deployment == closed.stamp.deployment && stamp.at < closed.stamp.at
             });
             (closed.receipts, BTreeSet::from_iter(lost.flat_map(|it| &it.1).copied()))
         };
-        let most = self.closed.iter().map(lost_by).max_by_key(|(_, lost)| lost.len());
-        let (receipt, lost) = most.filter(|(_, lost)| !lost.is_empty())?;
+        let shown = self.closed.iter().filter(|it| chain.covers(first, it, &self.closed_in));
+        let most = shown.map(lost_by).max_by_key(|(_, lost)| lost.len());
+        let (receipt, lost) =
+            most.filter(|(_, lost)| !lost.is_empty() || !self.payslips.is_empty())?;
         self.accepted = lost;
-        Some(Payslip { receipt, costs: self.costs()?.to_vec(), ..Payslip::default() })
+        Some(Payslip {
+            receipt,
+            costs: self.costs().unwrap_or_default().to_vec(),
+            ..Payslip::default()
+        })
     }
 
     /// `paid` is the worker's part of the run's receipt. Any line but `late` accounts for an answer.
     pub fn shortfall(&self, paid: &Payslip) -> Option<Shortfall> {
-        self.shortfall_after(paid, &[], &BTreeSet::new())
+        self.shortfall_after(paid, &[], &BTreeSet::new(), Measure::Earned)
     }
 
     /// The same for a market, which may also hold `later` receipts of the run, and have `settled`
     /// claims of this worker on it.
-    pub fn shortfall_after(
+    pub(crate) fn shortfall_after(
         &self,
         paid: &Payslip,
         later: &[Payslip],
         settled: &BTreeSet<Settled>,
+        pays: Measure,
     ) -> Option<Shortfall> {
-        let sum = |in_full| Settled::total(settled.iter().filter(|it| it.in_full == in_full));
         // What was paid in full is set off against the receipt, so the worker has the greater of them.
-        let advance = sum(true);
-        let beyond = |told| {
-            let measures = worth(told).into_iter().zip(worth(paid));
-            measures.map(|(told, paid)| told.saturating_sub(paid.max(advance)))
-        };
+        let advance = Settled::advance(settled);
+        let beyond = |told| pays.of(told).saturating_sub(pays.of(paid).max(advance));
         let missing = self.missing(paid, later);
         let costs = self.costs().unwrap_or(&paid.costs).to_vec();
         let as_promised = Payslip { costs, ..paid.clone() };
         let discount = as_promised.earned().saturating_sub(paid.earned());
         let cost = as_promised.cost(missing.iter().map(|it| it.1)).saturating_add(discount);
         let cost = cost.saturating_sub(advance.saturating_sub(paid.earned()));
-        let cost = self.payslips.iter().flat_map(beyond).fold(cost, u64::max);
-        let cost = cost.saturating_sub(sum(false));
+        let cost = self.payslips.iter().map(beyond).fold(cost, u64::max);
+        let cost = cost.saturating_sub(Settled::total(settled) - advance);
         let stands = cost > 0 || settled.is_empty() && !missing.is_empty();
         stands.then_some(Shortfall { receipt: paid.receipt, missing, cost })
     }
@@ -191,18 +233,12 @@ fn count(payslip: &Payslip, counts: fn(Credit) -> bool) -> BTreeMap<(u32, u32), 
     lines
 }
 
-/// What a market may pay for, from the most generous to the least: all that is earned, that of a
-/// proved run, and that which went into the result.
-fn worth(payslip: &Payslip) -> [u64; 3] {
-    let used = payslip.lines.iter().filter(|it| matches!(it.2, Credit::Used | Credit::UsedHedge));
-    let earned = payslip.earned();
-    [earned, if payslip.proved { earned } else { 0 }, payslip.cost(used.map(|it| it.1))]
-}
-
 #[cfg(test)]
 mod tests {
+    use shardproof_circuit::Digest;
+
     use super::*;
-    use crate::Stamp;
+    use crate::{Identity, SignedReceipt, Stamp, api::Receipt};
 
     fn payslip(lines: &[(u32, u32, Credit)]) -> Payslip {
         Payslip { cell: 0, receipt: 0, proved: true, costs: vec![100, 10], lines: lines.to_vec() }
@@ -256,7 +292,8 @@ mod tests {
             [(Credit::Used, Some(10)), (Credit::Forfeited, None), (Credit::Unchecked, None)]
         {
             let (first, other) = (payslip(&[]), [payslip(&[(5, 1, credit)])]);
-            let by_receipt = promised(&accepted, &[]).shortfall_after(&first, &other, &none);
+            let by_receipt =
+                promised(&accepted, &[]).shortfall_after(&first, &other, &none, Measure::Earned);
             let by_payslip = promised(&accepted, &other).shortfall(&first);
             assert_eq!([by_receipt, by_payslip].map(|it| it.map(|it| it.cost)), [owed; 2]);
         }
@@ -279,13 +316,27 @@ mod tests {
     fn a_run_is_lost_only_if_it_was_closed_later_and_the_market_has_every_receipt_between() {
         let digest = |number| Digest([number; 32]);
         let is_lost = |closed, held: &[u8]| {
-            let chain = held.iter().map(|&it| (digest(it), Some(digest(it - 1)))).collect();
+            let mut chain = Chain::default();
+            for &it in held {
+                let receipt = Receipt {
+                    number: it.into(),
+                    previous: Some(digest(it - 1)),
+                    ..Receipt::default()
+                };
+                let signed = SignedReceipt::sign(&Identity::from_seed([1; 32]), receipt);
+                chain.add(&SignedReceipt { digest: digest(it), ..signed });
+            }
             Promised { closed: vec![closed], ..on_terms() }.write_off(&chain).is_some()
         };
         let stamp = Stamp { at: 51, ..Stamp::default() };
         let closed = Closed { stamp, receipts: 6, last: Some(digest(5)) };
         assert!(is_lost(closed, &[3, 4, 5]));
-        assert!(is_lost(Closed { receipts: 2, last: Some(digest(1)), ..closed }, &[]));
+        let shortened = Closed { receipts: 2, last: Some(digest(1)), ..closed };
+        assert!(is_lost(shortened, &[1]) && is_lost(shortened, &[2]));
+        assert!(
+            !is_lost(shortened, &[]) && !is_lost(shortened, &[5]),
+            "a dropped file may have paid it"
+        );
         for held in [[4, 5], [3, 5], [3, 4]] {
             assert!(!is_lost(closed, &held), "the one that it lacks may be the run's");
         }
@@ -298,6 +349,28 @@ mod tests {
     }
 
     #[test]
+    fn files_that_begin_after_a_restore_do_not_show_that_a_run_which_it_lost_is_unpaid() {
+        let (last, restored) = (Some(Digest([1; 32])), Id([2; 16]));
+        let closed = Closed { stamp: Stamp { at: 51, ..Stamp::default() }, receipts: 3, last };
+        for (history, is_owed) in [(Id([1; 16]), true), (restored, false)] {
+            let receipt = Receipt { number: 3, previous: last, history, ..Receipt::default() };
+            let mut chain = Chain::default();
+            chain.add(&SignedReceipt::sign(&Identity::from_seed([1; 32]), receipt));
+            let payslips = vec![Payslip { receipt: 3, ..payslip(&[]) }];
+            let mut run = Promised {
+                payslips,
+                closed: vec![closed],
+                closed_in: [restored].into(),
+                ..on_terms()
+            };
+            assert_eq!(
+                [run.displaced(&chain).is_some(), run.write_off(&chain).is_some()],
+                [is_owed; 2]
+            );
+        }
+    }
+
+    #[test]
     fn a_claim_that_was_paid_in_full_does_not_stand_again_however_its_run_ends() {
         let told = payslip(&[(0, 0, Credit::Used), (0, 1, Credit::Used)]);
         let promised = promised(&[Accepted(0, 0, 1), Accepted(0, 1, 2)], &[told]);
@@ -305,9 +378,12 @@ mod tests {
         for receipt in [unproved, payslip(&[(0, 0, Credit::Redone)])] {
             let owed = |cost| {
                 let settled = [Settled { cost, in_full: true, ..Settled::default() }].into();
-                promised.shortfall_after(&receipt, &[], &settled).map(|it| it.cost)
+                let by = |pays| {
+                    promised.shortfall_after(&receipt, &[], &settled, pays).map(|it| it.cost)
+                };
+                [Measure::Earned, Measure::Proved, Measure::Used].map(by)
             };
-            assert_eq!((owed(110), owed(103)), (None, Some(7)));
+            assert_eq!((owed(110), owed(103)), ([None; 3], [Some(7); 3]));
         }
     }
 }

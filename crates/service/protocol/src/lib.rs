@@ -2,7 +2,9 @@
 
 mod admission;
 pub mod api;
+mod chain;
 mod claim;
+mod hearing;
 mod key_file;
 mod latest_mark;
 mod note;
@@ -14,7 +16,8 @@ mod version;
 pub mod wire;
 
 pub use admission::{Admission, Admitted, Binding, Login, NotAdmitted, Ticket};
-pub use claim::{Chain, Promised, Settled, Shortfall};
+pub use claim::{Measure, Promised, Settled, Shortfall};
+pub use hearing::{Hearing, Owed};
 pub use key_file::{KeyError, KeyFile};
 pub use latest_mark::{LatestMark, MARK_HEADER};
 pub use note::{Accepted, Closed, Note, Payslip, Says, SignedNote, Stamp, Terms};

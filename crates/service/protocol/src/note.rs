@@ -17,7 +17,8 @@ pub struct Note {
     pub job: JobName,
     /// What is stated.
     pub says: Says,
-    /// With accepted answers. Earlier versions stated none.
+    /// With accepted answers, and with a `closed` note for its [history](Terms::of_history). Earlier
+    /// versions stated none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub terms: Option<Terms>,
 }
@@ -31,6 +32,14 @@ pub struct Terms {
     pub first_receipt: u64,
     /// The [cost](Receipt::cost) of each barrier.
     pub costs: Vec<u64>,
+}
+
+impl Terms {
+    /// Those of a `closed` note, which name only the history in which it is written. They have no
+    /// field of their own for that, since a worker stores only the fields that it knows.
+    pub fn of_history(history: Id) -> Self {
+        Self { stamp: Stamp { deployment: history, at: 0 }, ..Self::default() }
+    }
 }
 
 /// Where and when a note was written.

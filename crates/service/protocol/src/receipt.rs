@@ -24,6 +24,13 @@ pub struct SignedReceipt {
     pub signature: Signature,
 }
 
+impl Receipt {
+    /// As a [`SignedReceipt`] has it.
+    pub fn digest(&self) -> Digest {
+        Digest::of(&canonical(self))
+    }
+}
+
 impl SignedReceipt {
     /// Signs its digest.
     pub fn sign(identity: &Identity, receipt: Receipt) -> Self {

@@ -2,15 +2,21 @@
 //!
 //! The worker checks nothing that it writes here. `shardproof earnings` does.
 
-use std::collections::{BTreeMap, VecDeque};
+mod writer;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fs::{self, File};
-use std::io::{self, BufRead, BufReader, Seek, SeekFrom, Write};
+use std::io::{self, BufRead, BufReader, Seek, SeekFrom};
+use std::mem::take;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use shardproof_protocol::api::MAX_CELLS;
 use shardproof_protocol::wire::pb::{Cursor, Inquiry, Mail};
 use shardproof_protocol::{Id, Note, Says, SignedNote};
+use tokio::sync::broadcast;
+
+use writer::Writer;
 
 /// The record's name in a worker's folder.
 pub const RECORD_FILE: &str = "earnings.jsonl";
@@ -21,7 +27,11 @@ const TAIL_BYTES: u64 = 1 << 20;
 /// The runs that have accepted answers and no payslip. Each new session asks whether they are lost.
 const AWAITED_FILE: &str = "earnings-awaited";
 /// Beyond so many, the oldest is no longer asked about.
-const MOST_AWAITED: usize = 1024;
+const MOST_AWAITED: usize = 16_384;
+/// The same for those that were said to be closed, which only another restore can bring back.
+const MOST_CLOSED: usize = 1024;
+/// After a restore, payslips are looked for in so much of the record's end. That has about as many runs.
+const PAYSLIP_BYTES: u64 = 64 << 20;
 
 /// One line of the record.
 #[derive(Serialize, Deserialize)]
@@ -31,6 +41,8 @@ pub enum Entry {
     Note(Box<SignedNote>),
     /// The worker's own list of what it has computed for a run.
     Answered(Id, Vec<Answered>),
+    /// A restore may have lost the receipts of these runs, whose payslips had come.
+    InDoubt(Vec<Id>),
     /// It has computed so many more answers. Only earlier versions wrote it.
     Computed(u64),
     /// It has been sent its payslips of all earlier receipts. Only earlier versions wrote it.
@@ -62,8 +74,9 @@ pub(crate) struct Record {
     accounts: BTreeMap<u32, Account>,
     /// Answers that are not in the file yet.
     answered: BTreeMap<Id, Vec<Answered>>,
-    /// The file may end in half a line.
-    may_be_torn: bool,
+    /// When each awaited run's last answers were accepted, by its leader's clock.
+    accepted_at: BTreeMap<Id, u64>,
+    writer: Writer,
 }
 
 #[derive(Default)]
@@ -71,15 +84,34 @@ struct Account {
     place: Cursor,
     /// Oldest first, each with the history in which it was said to be closed.
     awaited: VecDeque<(Id, Option<Id>)>,
+    /// To its open sessions, for the runs that they must ask about as well.
+    unasked: Option<broadcast::Sender<Id>>,
+}
+
+/// What a session asks its leader.
+#[derive(Clone)]
+pub(crate) struct Inquiries {
+    pub first: Vec<Inquiry>,
+    pub later: broadcast::Sender<Id>,
+}
+
+fn notes(entries: Vec<Entry>) -> impl Iterator<Item = Note> {
+    entries.into_iter().filter_map(|it| if let Entry::Note(it) = it { Some(it.note) } else { None })
+}
+
+fn accepted_at(Note { job, says, terms, .. }: &Note) -> Option<(Id, u64)> {
+    let terms = terms.as_ref().filter(|_| matches!(says, Says::Accepted(_)))?;
+    Some((job.run, terms.stamp.at))
 }
 
 impl Record {
     pub fn open(dir: &Path) -> Self {
         let path = dir.join(RECORD_FILE);
+        let tail = read_record(&path, TAIL_BYTES).unwrap_or_default();
         let in_record = || {
-            let tail = read_record(&path, TAIL_BYTES).unwrap_or_default();
-            let place = |entry| if let Entry::NextReceipt(it) = entry { Some(it) } else { None };
-            (tail.into_iter().rev().find_map(place), Vec::new())
+            let place =
+                |entry: &Entry| if let Entry::NextReceipt(it) = entry { Some(*it) } else { None };
+            (tail.iter().rev().find_map(place), Vec::new())
         };
         let account = |cell| {
             let read = |name| fs::read(dir.join(of_cell(name, cell))).unwrap_or_default();
@@ -87,10 +119,12 @@ impl Record {
             let (next_receipt, history) =
                 place.or_else(|| (cell == 0).then(in_record)).unwrap_or_default();
             let awaited = serde_json::from_slice(&read(AWAITED_FILE)).unwrap_or_default();
-            (cell, Account { place: Cursor { next_receipt, history }, awaited })
+            (cell, Account { place: Cursor { next_receipt, history }, awaited, unasked: None })
         };
         let accounts = (0..MAX_CELLS).map(account).collect();
-        let record = Self { may_be_torn: path.exists(), path, accounts, answered: BTreeMap::new() };
+        let accepted_at = notes(tail).filter_map(|note| accepted_at(&note)).collect();
+        let (writer, answered) = (Writer::new(path.clone()), BTreeMap::new());
+        let record = Self { path, accounts, answered, accepted_at, writer };
         record.save_place(0);
         record
     }
@@ -106,12 +140,14 @@ impl Record {
     }
 
     /// What to ask that cell's new leader, the latest run first.
-    pub fn inquiries(&mut self, cell: u32) -> Vec<Inquiry> {
+    pub fn inquiries(&mut self, cell: u32) -> Inquiries {
         let inquiry = |(run, history): &(Id, Option<Id>)| Inquiry {
             run: run.0.to_vec(),
             history: history.map(|it| it.0.to_vec()).unwrap_or_default(),
         };
-        self.account(cell).awaited.iter().rev().map(inquiry).collect()
+        let Account { awaited, unasked, .. } = self.account(cell);
+        let later = unasked.get_or_insert_with(|| broadcast::Sender::new(MOST_AWAITED)).clone();
+        Inquiries { first: awaited.iter().rev().map(inquiry).collect(), later }
     }
 
     /// The cells that have accepted answers for a run, and have neither paid for it nor closed it.
@@ -125,15 +161,21 @@ impl Record {
         self.add(0, Mail::default());
     }
 
-    /// The file is opened each time, so that its owner can move it away.
-    pub fn add(&mut self, cell: u32, Mail { notes, next_receipt, history }: Mail) {
+    pub fn add(&mut self, cell: u32, Mail { notes, next_receipt, history, kept }: Mail) {
         let notes: Vec<Box<SignedNote>> =
             notes.iter().filter_map(|note| serde_json::from_str(note).ok()).collect();
+        let kept = kept.filter(|_| history != self.account(cell).place.history);
+        let in_doubt = kept.map(|kept| self.reopen(cell, kept)).filter(|runs| !runs.is_empty());
+        let before = self.account(cell).awaited.clone();
         self.track(cell, notes.iter().map(|it| &it.note), history[..].try_into().ok().map(Id));
-        let answered = std::mem::take(&mut self.answered).into_iter();
-        let answered = answered.map(|(run, answers)| Entry::Answered(run, answers));
-        if let Err(error) = self.append(answered.chain(notes.into_iter().map(Entry::Note))) {
-            return tracing::warn!(%error, "cannot add to {}", self.path.display());
+        let has_changed = in_doubt.is_some() || self.account(cell).awaited != before;
+        let answered = take(&mut self.answered).into_iter();
+        let own =
+            answered.map(|(run, it)| Entry::Answered(run, it)).chain(in_doubt.map(Entry::InDoubt));
+        let line = |entry| serde_json::to_string(&entry).expect("an entry is plain data") + "\n";
+        self.writer.append(own.chain(notes.into_iter().map(Entry::Note)).map(line).collect());
+        if has_changed {
+            self.save(&of_cell(AWAITED_FILE, cell), &self.accounts[&cell].awaited);
         }
         let place = Cursor { next_receipt, history };
         if next_receipt.is_some()
@@ -149,35 +191,48 @@ impl Record {
         self.accounts.entry(cell).or_default()
     }
 
+    /// After a restore that has `kept` so many receipts, awaits the runs of the later ones again.
+    fn reopen(&mut self, cell: u32, kept: u64) -> Vec<Id> {
+        let is_later = |says: &Says| matches!(says, Says::Payslip(it) if it.cell == cell && it.receipt >= kept);
+        let all = notes(read_record(&self.path, PAYSLIP_BYTES).unwrap_or_default());
+        let runs = BTreeSet::from_iter(all.filter(|it| is_later(&it.says)).map(|it| it.job.run));
+        let Account { awaited, unasked, .. } = self.account(cell);
+        awaited.retain(|it| !runs.contains(&it.0));
+        awaited.extend(runs.iter().map(|&run| (run, None)));
+        unasked.iter().for_each(|to| runs.iter().for_each(|&run| _ = to.send(run)));
+        runs.into_iter().collect()
+    }
+
     fn track<'a>(&mut self, cell: u32, notes: impl Iterator<Item = &'a Note>, history: Option<Id>) {
-        let awaited = &mut self.account(cell).awaited;
-        let before = awaited.clone();
-        for Note { job, says, .. } in notes {
+        let Account { awaited, unasked, .. } = self.accounts.entry(cell).or_default();
+        for note @ Note { job, says, .. } in notes {
+            self.accepted_at.extend(accepted_at(note));
             match (says, awaited.iter().position(|it| it.0 == job.run)) {
                 (Says::Accepted(_), None) => awaited.push_back((job.run, None)),
                 (Says::Accepted(_), Some(at)) => awaited[at].1 = None,
-                (Says::Closed(_), Some(at)) => awaited[at].1 = history,
-                (Says::Payslip(_), Some(at)) => drop(awaited.remove(at)),
+                // It covers only earlier answers, so this leader's clock must first catch up.
+                (Says::Closed(it), Some(_))
+                    if self.accepted_at.get(&job.run) >= Some(&it.stamp.at) =>
+                {
+                    unasked.iter().for_each(|to| _ = to.send(job.run));
+                }
+                (Says::Closed(_), Some(at)) => {
+                    awaited[at].1 = history;
+                    self.accepted_at.remove(&job.run);
+                }
+                (Says::Payslip(_), Some(at)) => {
+                    awaited.remove(at);
+                    self.accepted_at.remove(&job.run);
+                }
                 (_, None) => {}
             }
         }
+        let mut closed = awaited.iter().filter(|it| it.1.is_some()).count();
+        awaited.retain(|it| {
+            closed -= usize::from(it.1.is_some());
+            it.1.is_none() || closed < MOST_CLOSED
+        });
         awaited.drain(..awaited.len().saturating_sub(MOST_AWAITED));
-        if *awaited != before {
-            self.save(&of_cell(AWAITED_FILE, cell), &self.accounts[&cell].awaited);
-        }
-    }
-
-    fn append(&mut self, entries: impl Iterator<Item = Entry>) -> io::Result<()> {
-        let line = |entry| serde_json::to_string(&entry).expect("an entry is plain data") + "\n";
-        let mut text = String::from_iter(entries.map(line));
-        if text.is_empty() {
-            return Ok(());
-        }
-        text.insert_str(0, if self.may_be_torn { "\n" } else { "" });
-        let file = File::options().create(true).append(true).open(&self.path);
-        let written = file.and_then(|mut file| file.write_all(text.as_bytes()));
-        self.may_be_torn = written.is_err();
-        written
     }
 
     fn save_place(&self, cell: u32) {
@@ -189,16 +244,14 @@ impl Record {
 
     fn save(&self, name: &str, value: &impl Serialize) {
         let bytes = serde_json::to_vec(value).expect("it is plain data");
-        let path = self.path.with_file_name(name);
-        let new = path.with_extension("new");
-        if let Err(error) = fs::write(&new, bytes).and_then(|()| fs::rename(&new, &path)) {
-            tracing::warn!(%error, "cannot write {}", path.display());
-        }
+        self.writer.replace(name.into(), bytes);
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use shardproof_protocol::{Closed, Identity, JobName, Stamp, Terms};
+
     use super::*;
 
     #[test]
@@ -209,8 +262,31 @@ mod tests {
         assert_eq!(record.place(0).next_receipt, Some(7));
         record.answered(Id::default(), Answered(0, 0, 9));
         record.flush();
-        let entries = read_record(&record.path, u64::MAX).unwrap();
+        drop(record);
+        let entries = read_record(&dir.path().join(RECORD_FILE), u64::MAX).unwrap();
         assert!(matches!(entries[..], [Entry::NextReceipt(7), Entry::Answered(..)]));
+    }
+
+    fn mail(says: Says, at: u64) -> Mail {
+        let job = JobName { tenant: "north".into(), batch: 0, run: Id([1; 16]) };
+        let terms = Some(Terms { stamp: Stamp { at, ..Stamp::default() }, ..Terms::default() });
+        let note = Note { worker: Default::default(), job, says, terms };
+        let note = serde_json::to_string(&SignedNote::sign(&Identity::from_seed([1; 32]), note));
+        Mail { notes: vec![note.unwrap()], next_receipt: None, history: vec![3; 16], kept: None }
+    }
+
+    #[test]
+    fn a_run_is_asked_about_until_the_leaders_clock_has_passed_its_answers() {
+        let dir = tempfile::tempdir().unwrap();
+        Record::open(dir.path()).add(0, mail(Says::Accepted(Vec::new()), 50));
+        let mut record = Record::open(dir.path());
+        let mut later = record.inquiries(0).later.subscribe();
+        for (at, inquiries) in [(40, 1), (50, 1), (51, 0)] {
+            let closed =
+                Closed { stamp: Stamp { at, ..Stamp::default() }, receipts: 0, last: None };
+            record.add(0, mail(Says::Closed(closed), 0));
+            assert_eq!([later.try_recv().iter().len(), record.debtors().len()], [inquiries; 2]);
+        }
     }
 
     #[test]
@@ -218,8 +294,12 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let mut record = Record::open(dir.path());
         record.answered(Id::default(), Answered(0, 0, 1));
-        record.add(0, Mail { notes: Vec::new(), next_receipt: Some(9), history: vec![3; 16] });
-        fs::remove_file(&record.path).unwrap();
+        record.add(
+            0,
+            Mail { notes: Vec::new(), next_receipt: Some(9), history: vec![3; 16], kept: None },
+        );
+        drop(record);
+        fs::remove_file(dir.path().join(RECORD_FILE)).unwrap();
         let Cursor { next_receipt, history, .. } = Record::open(dir.path()).place(0);
         assert_eq!((next_receipt, &history[..]), (Some(9), &[3; 16][..]));
     }

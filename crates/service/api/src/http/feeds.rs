@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use shardproof_circuit::Digest;
 use shardproof_coordinator::{Leader, evidence, records::FeedHead};
 use shardproof_protocol::api::{
-    ApiError, ErrorCode, NumberedReceipt, ReceiptCursor, VerdictSummary,
+    ApiError, ErrorCode, NumberedReceipt, Receipt, ReceiptCursor, VerdictSummary,
 };
 use utoipa::IntoParams;
 use utoipa_axum::{router::OpenApiRouter, routes};
@@ -224,7 +224,7 @@ async fn check_history(
     let head = leader.call(|core| core.proving(|proving| proving.feed_head())).await?;
     let ours = match after {
         _ if from > head.count => format!("has only {} receipts", head.count),
-        Some(digest) if Some(digest) != digest_before(leader, from, head).await? => {
+        Some(digest) if !comes_before(leader, digest, from, head).await? => {
             format!("has another receipt {last} than yours")
         }
         _ => return Ok(()),
@@ -234,12 +234,22 @@ async fn check_history(
 }
 
 /// Read from what follows, so that a reader who is past a damaged receipt does not need it again.
-async fn digest_before(leader: &Leader, number: u64, head: FeedHead) -> Answer<Option<Digest>> {
+/// Only a stand-in is named by no other.
+async fn comes_before(
+    leader: &Leader,
+    digest: Digest,
+    number: u64,
+    head: FeedHead,
+) -> Answer<bool> {
     let read = async |number| leader.receipts(number, 1).await.map(|mut page| page.pop());
-    Ok(match head.last {
-        _ if number < head.count => read(number).await?.and_then(|(_, it)| it.receipt.previous),
-        None => read(number - 1).await?.map(|(_, it)| it.digest),
-        digest => digest,
+    let named = match number < head.count {
+        true => read(number).await?.and_then(|(_, it)| it.receipt.previous),
+        false => head.last,
+    };
+    Ok(match named {
+        Some(named) if named == digest => true,
+        Some(_) if digest != Receipt::stand_in(leader.shop.cell, number - 1).digest() => false,
+        _ => read(number - 1).await?.is_some_and(|(_, it)| it.digest == digest),
     })
 }
 

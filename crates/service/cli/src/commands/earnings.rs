@@ -24,7 +24,8 @@ pub struct Args {
     /// If the key has changed, give each.
     #[arg(long)]
     signer: Vec<Address>,
-    /// Write a claim for the market: the notes of each run that is underpaid, or has no payslip.
+    /// Write a claim for the market: the notes of each run that is underpaid, has no payslip, or
+    /// may have lost its receipt.
     #[arg(long, value_name = "FILE")]
     claim: Option<PathBuf>,
     // It also proves the runs whose payslips are right; there is no gain to measure. Off, since
@@ -59,6 +60,8 @@ struct Earnings {
     awaited: BTreeSet<Id>,
     /// Those of them that will get none: the service lost the run, or the worker missed the payslip.
     closed: BTreeSet<Id>,
+    /// Runs with a payslip whose receipt a restore may have lost before the market read it.
+    in_doubt: BTreeSet<Id>,
     underpaid: BTreeMap<Id, Shortfall>,
     /// By how much each run's notes state less than the cost of the steps that they accept.
     understated: BTreeMap<Id, u64>,
@@ -89,6 +92,7 @@ pub fn run(Args { dir, signer, claim, all }: Args, output: Output) -> Result<Out
                     .map(|Answered(chunk, request, cost)| ((chunk, request), cost));
                 own.entry(run).or_default().extend(costs);
             }
+            Entry::InDoubt(runs) => earnings.in_doubt.extend(runs),
             Entry::Computed(answers) => earnings.computed += answers,
             Entry::NextReceipt(_) => {}
         }
@@ -100,8 +104,11 @@ pub fn run(Args { dir, signer, claim, all }: Args, output: Output) -> Result<Out
         earnings.add(&promised);
     }
     if let Some(path) = claim {
-        let is_open =
-            |run| earnings.awaited.contains(&run) || earnings.underpaid.contains_key(&run);
+        let is_open = |run| {
+            earnings.awaited.contains(&run)
+                || earnings.in_doubt.contains(&run)
+                || earnings.underpaid.contains_key(&run)
+        };
         notes.retain(|signed| all || is_open(signed.note.job.run));
         files::write(&path, &serde_json::to_vec(&notes)?)?;
     }
@@ -188,6 +195,12 @@ impl Earnings {
             }
             false => format!("run {run} has no payslip yet"),
         }));
+        if !self.in_doubt.is_empty() {
+            lines.push(format!(
+                "a restore may have lost the receipts of {} payslips; --claim writes a claim",
+                self.in_doubt.len()
+            ));
+        }
         for (run, &cost) in &self.understated {
             let cost = seconds(cost);
             lines.push(format!(

@@ -1,5 +1,7 @@
 //! What a machine's owner can see and show, by the commands of docs/workers.md and docs/market.md.
 
+mod restores;
+
 use std::fs;
 
 use serde_json::{Value, json};
@@ -220,7 +222,11 @@ async fn a_claim_stands_against_a_receipt_that_is_worth_less_than_its_payslip() 
         let signed = SignedReceipt::sign(&rig.receipt_key(), receipt);
         rig.save("feed.json", [NumberedReceipt::from(signed)]);
         rig.tally();
-        let owed = rig.claim(i32::from(at == 0), "feed.json")["owed"].take();
+        let pays = ["earned", "proved", "earned", "used"][at];
+        // Such a change takes nothing from a worker whose market pays for every earned credit.
+        rig.claim(i32::from(at != 2), "feed.json");
+        let owed =
+            rig.claim(i32::from(at == 0), &format!("feed.json --pays {pays}"))["owed"].take();
         assert_eq!(owed.as_array().unwrap().len(), usize::from(at > 0));
     }
 }
@@ -339,7 +345,7 @@ async fn accepted_work_of_a_lost_run_is_owed() {
 
 /// A rehearsal has production's key and deployment, and knows nothing of its later runs.
 #[tokio::test(flavor = "multi_thread")]
-async fn a_rehearsal_gives_no_claim_for_a_run_that_is_live_in_production() {
+async fn a_rehearsal_gives_no_claim_for_its_own_runs_or_for_one_that_is_live_in_production() {
     let rig = Rig::start(1, "", None).await;
     rig.save("feed.json", json!([]));
     rig.folder.run(0, "backup --dir coordinator-0 --out backup");
@@ -357,8 +363,10 @@ async fn a_rehearsal_gives_no_claim_for_a_run_that_is_live_in_production() {
     rig.folder.run(0, "restore --rehearsal --dir coordinator-0 --from backup");
     process.restart().unwrap();
     rig.submit(1).await;
-    until("an answer in the rehearsal", async || runs() == 2).await;
-    rig.earnings(0, WORKERS, "");
+    // That takes six seconds, and notes go out every second.
+    let passed = async || rig.tenant.client.status(1).await.unwrap().barriers_passed;
+    until("answers in the rehearsal", async || passed().await >= 3).await;
+    assert_eq!((runs(), rig.earnings(0, WORKERS, "--all")["closed"].take()), (1, json!([])));
     rig.claim(1, "feed.json");
 }
 

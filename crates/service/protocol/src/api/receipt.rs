@@ -99,6 +99,17 @@ pub fn is_first_cell(cell: &u32) -> bool {
 }
 
 impl Receipt {
+    /// What the feed has in place of a receipt that a restore gave up. It credits nobody, and is
+    /// linked to neither of its neighbours.
+    pub fn stand_in(cell: u32, number: u64) -> Self {
+        Self { cell, number, ..Self::default() }
+    }
+
+    /// Whether it is a [`Self::stand_in`].
+    pub fn is_stand_in(&self) -> bool {
+        *self == Self::stand_in(self.cell, self.number)
+    }
+
     /// The weight of one line. Without `costs`, every step counts as a microsecond a row.
     pub fn cost(&self, barrier: u32) -> u64 {
         self.costs.get(barrier as usize).copied().unwrap_or(self.chunk_rows)

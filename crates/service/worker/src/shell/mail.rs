@@ -1,9 +1,11 @@
 //! Fetching a worker's notes about its pay: from the cell that it serves, and from those it has left.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use shardproof_protocol::Id;
 use shardproof_protocol::wire::{CELL_HEADER, pb};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
@@ -15,6 +17,8 @@ use super::dial::{Dialer, Line};
 const MAX_MAIL_BYTES: usize = 32 << 20;
 /// Before an inquiry is repeated that the leader could not answer.
 const INQUIRY_PAUSE: Duration = Duration::from_secs(1);
+/// How often a session asks about the runs that have come into doubt during it.
+const ASKING_AGAIN: Duration = Duration::from_secs(2);
 const LONGEST_VISIT: Duration = Duration::from_secs(30);
 
 /// What to ask one cell for, and where its mail goes.
@@ -22,7 +26,7 @@ const LONGEST_VISIT: Duration = Duration::from_secs(30);
 pub(super) struct Errand {
     pub cell: u32,
     pub place: pb::Cursor,
-    pub inquiries: Vec<pb::Inquiry>,
+    pub inquiries: crate::record::Inquiries,
     pub to: mpsc::Sender<(u32, pb::Mail)>,
 }
 
@@ -39,7 +43,19 @@ impl Errand {
                 && self.to.send((self.cell, mail)).await.is_ok()
             {}
         };
-        tokio::join!(notes, self.inquire(line));
+        let mut runs = self.inquiries.later.subscribe();
+        let later = async {
+            loop {
+                sleep(ASKING_AGAIN).await;
+                let runs = BTreeSet::from_iter(std::iter::from_fn(|| runs.try_recv().ok()));
+                let inquiry = |run: Id| pb::Inquiry { run: run.0.to_vec(), history: Vec::new() };
+                self.inquire(line.clone(), &Vec::from_iter(runs.into_iter().map(inquiry))).await;
+            }
+        };
+        tokio::select! {
+            _ = async { tokio::join!(notes, self.inquire(line.clone(), &self.inquiries.first)) } => {}
+            _ = later => {}
+        }
     }
 
     /// Fetches the payslips that a cell has for a worker that has left it, from whoever leads it.
@@ -62,14 +78,14 @@ impl Errand {
             let is_caught_up = mail.notes.is_empty();
             self.to.send((self.cell, mail)).await?;
             if is_caught_up {
-                self.inquire(line).await;
+                self.inquire(line, &self.inquiries.first).await;
                 return Ok(());
             }
         }
     }
 
-    async fn inquire(&self, Line { mut client, login }: Line) {
-        for inquiry in &self.inquiries {
+    async fn inquire(&self, Line { mut client, login }: Line, inquiries: &[pb::Inquiry]) {
+        for inquiry in inquiries {
             loop {
                 match client.inquire(login.call(inquiry.clone())).await {
                     Ok(mail) => break drop(self.to.send((self.cell, mail.into_inner())).await),

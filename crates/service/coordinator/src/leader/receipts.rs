@@ -1,0 +1,70 @@
+//! Reading the feed of receipts. One that a restore gave up has a signed stand-in, so that a reader
+//! can go on past it, and still tell that nobody has left it out.
+
+use std::collections::BTreeSet;
+
+use futures::{StreamExt, TryStreamExt, future::ready, stream};
+use shardproof_protocol::{SignedReceipt, api::Receipt};
+use tokio::sync::OnceCell;
+
+use super::{Leader, Result, unavailable};
+use crate::backup::contents::given_up;
+use crate::records::{Lookup, ReceiptRecord, Stored, key};
+use crate::storing::StoredValue;
+
+/// What restores have given up, which is read only if it is needed.
+type GivenUp = OnceCell<BTreeSet<String>>;
+
+impl Leader {
+    /// At most `limit` entries of the feed, from this number on, each with its number.
+    pub async fn receipts(&self, from: u64, limit: usize) -> Result<Vec<(u64, SignedReceipt)>> {
+        let mut receipts =
+            self.call(move |core| core.proving(|proving| proving.receipts(from, limit))).await?;
+        let keys = key::receipt(0)..=key::receipt(from.saturating_add(limit as u64));
+        self.cut(keys, &mut receipts, |(number, _)| *number).await?;
+        let given_up = &GivenUp::new();
+        let receipts = stream::iter(receipts).map(|(number, found)| async move {
+            Ok((number, self.receipt(number, found, given_up).await?))
+        });
+        // A page ends before a receipt that cannot be read, so that those before it can be had.
+        let mut page = Vec::new();
+        let read = receipts.buffered(16).try_for_each(|receipt| {
+            page.push(receipt);
+            ready(Ok(()))
+        });
+        match read.await {
+            Err(error) if page.is_empty() => Err(error),
+            _ => Ok(page),
+        }
+    }
+
+    /// Whether the feed may have a stand-in.
+    pub async fn has_given_up_receipts(&self) -> Result<bool> {
+        let names = given_up(&self.shop.blobs).await.map_err(unavailable)?;
+        Ok(names.iter().any(|name| name.trim_start_matches("archive/").starts_with("receipt")))
+    }
+
+    async fn receipt(
+        &self,
+        number: u64,
+        found: Lookup<Stored>,
+        all: &GivenUp,
+    ) -> Result<SignedReceipt> {
+        let (blobs, record) = (&self.shop.blobs, key::receipt(number));
+        let stored = match found {
+            Lookup::Here(stored) => Ok(stored),
+            Lookup::Archived(_) => self.shelved("the receipts", record.clone()).await,
+        };
+        let (names, error) = match stored {
+            Err(error) => (vec![format!("archive/{record}")], error),
+            Ok(stored) => match stored.load::<ReceiptRecord>(blobs).await {
+                Ok(receipt) => return Ok(receipt.into()),
+                Err(error) => ([&stored.blobs()[..], &[record]].concat(), unavailable(error)),
+            },
+        };
+        let all = all.get_or_try_init(|| given_up(blobs)).await.map_err(unavailable)?;
+        let stand_in =
+            || SignedReceipt::sign(&self.shop.identity, Receipt::stand_in(self.shop.cell, number));
+        names.iter().any(|name| all.contains(name)).then(stand_in).ok_or(error)
+    }
+}
