@@ -2,7 +2,10 @@
 
 mod contract;
 mod faults;
+#[path = "../common/node.rs"]
+mod node;
 mod owners;
+mod pay;
 
 use std::path::{Path, PathBuf};
 use std::process::Command;

@@ -63,8 +63,10 @@ impl<'a> Doorman<'a> {
         let lists = join_all(cells.iter().map(|(_, cell)| cell.workers())).await;
         let view = self.market.view();
         let connected = lists.iter().flatten().flatten().filter(|it| it.connected);
+        // A stake that only lacks its confirmations may be one that the node has just caught up with.
+        let is_out = |it: &crate::Worker| it.standing() != Standing::Admitted;
         self.holders.extend(connected.map(|it| it.address).filter(|worker| {
-            view.workers.contains_key(worker) && !self.revoked.contains_key(worker)
+            view.workers.get(worker).is_some_and(is_out) && !self.revoked.contains_key(worker)
         }));
         Ok(lists.into_iter().try_for_each(|list| list.map(drop))?)
     }

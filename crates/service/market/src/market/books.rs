@@ -1,6 +1,9 @@
 //! The market's folder. `books.redb` has the runs that were counted, the place in each feed and what
 //! each worker has earned, which change together. `receipts/` has what was counted, for `tally` and `claim`.
 
+mod entries;
+mod upgrade;
+
 use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -11,9 +14,11 @@ use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition as Table};
 use shardproof_circuit::Digest;
 use shardproof_local::files::{self, PUBLIC};
 use shardproof_protocol::api::{NumberedReceipt, ReceiptCursor};
-use shardproof_protocol::{Address, Id, Tally};
+use shardproof_protocol::{Address, Id, Settled, Tally};
 
+use super::prices::Prices;
 use crate::sheet::{Earned, Sheet};
+use entries::{Entries, Entry};
 
 /// The contract that the books are for.
 const NAME: Table<(), &str> = Table::new("name");
@@ -22,6 +27,8 @@ const FILES: Table<(), u64> = Table::new("files");
 const RUNS: Table<[u8; 16], ()> = Table::new("runs");
 /// The digest of each receipt, by cell and number, in the history that was last read.
 const PLACES: Table<(u32, u64), [u8; 32]> = Table::new("places");
+/// The price of each of those.
+const PRICES: Table<(u32, u64), u128> = Table::new("prices");
 const EARNED: Table<[u8; 20], [u8; 32]> = Table::new("earned");
 /// As JSON, by their roots.
 const SHEETS: Table<[u8; 32], &[u8]> = Table::new("sheets");
@@ -44,18 +51,35 @@ impl Books {
         ensure!(known == contract, "it has the books of {known}: give this contract a new --dir");
         change.open_table(RUNS)?;
         change.open_table(PLACES)?;
+        change.open_table(PRICES)?;
         change.open_table(EARNED)?;
         change.open_table(SHEETS)?;
         change.commit()?;
         Ok(Self { tables, receipts })
     }
 
-    /// These runs will not be counted.
-    pub(super) fn pass_over(&self, paid: &BTreeSet<Id>) -> Result<()> {
+    /// These runs and claims were paid in another way. What they were for is not counted, or no longer.
+    pub(super) fn set_off(&self, paid: &BTreeSet<Id>, claims: &[Settled]) -> Result<()> {
         let change = self.tables.begin_write()?;
-        let mut runs = change.open_table(RUNS)?;
-        paid.iter().try_for_each(|run| runs.insert(run.0, ()).map(drop))?;
-        drop(runs);
+        {
+            let (runs, mut entries) = (change.open_table(RUNS)?, Entries::open(&change)?);
+            let claims = claims.iter().filter(|it| it.in_full).map(|it| (it.run, Some(it)));
+            for (run, claim) in paid.iter().map(|&run| (run, None)).chain(claims) {
+                let mut entry = entries.get(run)?;
+                let is_news = match claim {
+                    Some(claim) => entry.claims.insert(claim.clone()),
+                    None => !std::mem::replace(&mut entry.is_paid, true),
+                };
+                if is_news && entry.receipt.is_none() && runs.get(run.0)?.is_some() {
+                    tracing::warn!(
+                        "--paid has run {run}, which an earlier version read. It stays as that version left it"
+                    );
+                }
+                if is_news {
+                    entries.put(run, &entry)?;
+                }
+            }
+        }
         Ok(change.commit()?)
     }
 
@@ -82,33 +106,75 @@ impl Books {
         let change = self.tables.begin_write()?;
         {
             let (mut runs, mut places) = (change.open_table(RUNS)?, change.open_table(PLACES)?);
-            places.retain_in((cell, from.from)..=(cell, u64::MAX), |_, _| false)?;
+            let (mut prices, mut entries) = (change.open_table(PRICES)?, Entries::open(&change)?);
             for entry in page {
                 let invalid = || format!("receipt {} of cell {cell} is invalid", entry.number);
                 ensure!(entry.cell() == cell, "{}: it is another cell's", invalid());
-                match runs.insert(entry.receipt.receipt.run.0, ())? {
-                    Some(_) => tally.add_paid(entry),
-                    None => tally.add(entry),
+                tally.add_paid(entry).with_context(invalid)?;
+                let run = entry.receipt.receipt.run;
+                if runs.insert(run.0, ())?.is_none() {
+                    let counted = entries.get(run)?.counting(entry, price);
+                    entries.put(run, &counted)?;
                 }
-                .with_context(invalid)?;
-                places.insert((cell, entry.number), entry.receipt.digest.0)?;
-            }
-            let mut earned = change.open_table(EARNED)?;
-            for (worker, costs) in tally.proved_cost.iter().chain(&tally.unproved_cost) {
-                let costs = costs.iter().filter(|(credit, _)| credit.is_earned());
-                let cost: U256 = costs.map(|(_, &cost)| U256::from(cost)).sum();
-                if !cost.is_zero() {
-                    let before = earned.get(worker.0)?.map_or([0; 32], |it| it.value());
-                    let after = U256::from_be_bytes(before) + cost * U256::from(price);
-                    earned.insert(worker.0, after.to_be_bytes())?;
+                let place = (cell, entry.number);
+                // The search for a fork steps back past it, and what is read again keeps its price.
+                if places.get(place)?.is_none_or(|it| it.value() != entry.receipt.digest.0) {
+                    places.retain_in(place..=(cell, u64::MAX), |_, _| false)?;
+                    prices.retain_in(place..=(cell, u64::MAX), |_, _| false)?;
+                    places.insert(place, entry.receipt.digest.0)?;
+                    prices.insert(place, price)?;
                 }
             }
             // A crash before the commit leaves a file that the next page replaces.
             let mut count = change.open_table(FILES)?;
             let number = count.get(())?.map_or(0, |it| it.value());
-            let file = self.receipts.join(format!("{number:09}.json"));
-            files::write(&file, serde_json::to_vec(page)?, PUBLIC)?;
+            files::write(&self.file(number), serde_json::to_vec(page)?, PUBLIC)?;
             count.insert((), number + 1)?;
+        }
+        Ok(change.commit()?)
+    }
+
+    fn file(&self, number: u64) -> PathBuf {
+        self.receipts.join(format!("{number:09}.json"))
+    }
+
+    /// Those of all receipts so far.
+    pub(super) fn prices(&self, latest: u128) -> Result<Prices> {
+        let mut all = Vec::new();
+        for row in self.tables.begin_read()?.open_table(PRICES)?.iter()? {
+            let (place, price) = row?;
+            all.push((place.value().0, place.value().1, price.value()));
+        }
+        Ok(Prices::of(all, latest))
+    }
+
+    /// For books that lack a post, and have read each feed to its end. Gives each receipt the price
+    /// that it had in that post.
+    ///
+    /// A worker may have `collected` for receipts that the service has lost since. That counts as
+    /// earned, or it would come out of its later pay.
+    pub(super) fn rebuild(&self, posted: &Prices, collected: &Earned) -> Result<()> {
+        let change = self.tables.begin_write()?;
+        {
+            let (places, mut prices) = (change.open_table(PLACES)?, change.open_table(PRICES)?);
+            for row in places.iter()? {
+                let (cell, number) = row?.0.value();
+                prices.insert((cell, number), posted.at(cell, number))?;
+            }
+            let mut entries = Entries::open(&change)?;
+            for run in entries.runs()? {
+                let entry = entries.get(run)?;
+                let Some((cell, number, digest)) = entry.receipt else { continue };
+                let price = posted.at(cell, number);
+                // The number of an abandoned receipt has gone to another.
+                let stands = places.get((cell, number))?.is_some_and(|it| it.value() == digest.0);
+                if stands && price != entry.price {
+                    entries.put(run, &Entry { price, ..entry })?;
+                }
+            }
+            for (&worker, &wei) in collected {
+                entries.adjust(worker, |earned| earned.max(wei))?;
+            }
         }
         Ok(change.commit()?)
     }
@@ -187,7 +253,7 @@ mod tests {
     fn a_run_is_paid_once_at_the_price_of_its_day_through_restarts_and_forks() {
         let dir = tempfile::tempdir().unwrap();
         let books = Books::open(dir.path(), "one").unwrap();
-        books.pass_over(&[Id([9; 16])].into()).unwrap();
+        books.set_off(&[Id([9; 16])].into(), &[]).unwrap();
         assert_eq!(count(&books, 0.into(), &page(1, 0.into(), &[1, 9, 2, 3]), 1).unwrap(), 30);
         drop(books);
         assert!(Books::open(dir.path(), "another").is_err());
@@ -195,6 +261,41 @@ mod tests {
         let fork = books.place(0, 1).unwrap();
         assert_eq!(count(&books, fork, &page(1, fork, &[3, 4]), 100).unwrap(), 1030);
         assert_eq!([0, 1].map(|cell| books.place(cell, u64::MAX).unwrap().from), [3, 0]);
+    }
+
+    #[test]
+    fn what_was_paid_by_hand_is_set_off_once_whether_it_is_given_before_or_after_its_receipt() {
+        let claim = |run| Settled {
+            worker: WORKER,
+            run: Id([run; 16]),
+            cost: 3,
+            in_full: true,
+            ..Settled::default()
+        };
+        let dir = tempfile::tempdir().unwrap();
+        let books = Books::open(dir.path(), "one").unwrap();
+        books.set_off(&[].into(), &[claim(1)]).unwrap();
+        assert_eq!(count(&books, 0.into(), &page(1, 0.into(), &[1, 2, 3]), 2).unwrap(), 2 * 27);
+        for _ in 0..2 {
+            books.set_off(&[Id([3; 16])].into(), &[claim(1), claim(2), claim(3)]).unwrap();
+            assert_eq!(books.earned_by(WORKER).unwrap(), U256::from(2 * 14));
+        }
+    }
+
+    #[test]
+    fn books_from_before_there_were_entries_set_off_what_they_have_counted() {
+        let dir = tempfile::tempdir().unwrap();
+        let books = Books::open(dir.path(), "one").unwrap();
+        count(&books, 0.into(), &page(1, 0.into(), &[1, 2, 3]), 7).unwrap();
+        let change = books.tables.begin_write().unwrap();
+        assert!(
+            change.delete_table(PRICES).unwrap() && change.delete_table(entries::ENTRIES).unwrap()
+        );
+        change.commit().unwrap();
+        books.upgrade(5).unwrap();
+        books.set_off(&[Id([3; 16])].into(), &[]).unwrap();
+        assert_eq!(books.earned_by(WORKER).unwrap(), U256::from(7 * 20));
+        assert_eq!(books.prices(5).unwrap().earlier, [(0, 2, 7)]);
     }
 
     #[test]

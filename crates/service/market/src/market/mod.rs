@@ -6,6 +6,7 @@ mod books;
 mod exchange;
 mod http;
 mod payroll;
+mod prices;
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
@@ -13,7 +14,7 @@ use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use alloy_primitives::U256;
+use alloy_primitives::{B256, U256};
 use anyhow::{Context, Result, ensure};
 use shardproof_client::Client;
 use shardproof_protocol::{Address, Id, Identity, Settled};
@@ -59,7 +60,9 @@ pub struct Config {
 struct View {
     block: Block,
     workers: Roster,
-    /// Those who are admitted at that block, and at the last confirmed one too.
+    /// The greatest height that any view has had.
+    highest: u64,
+    /// Those who were admitted at that height, with a stake that has had its confirmations.
     admitted: BTreeSet<Address>,
     payroll: calls::payrollReturn,
     /// The one that has the contract's latest root, if the books have it.
@@ -71,6 +74,10 @@ struct Market {
     terms: Terms,
     books: Books,
     view: Mutex<Option<Arc<View>>>,
+    /// For each cell, whether its feed has been read to its end since the start.
+    cells: Mutex<Vec<bool>>,
+    /// The root of the post that the books were last brought up to.
+    rebuilt: Mutex<B256>,
     exchange: Arc<Exchange>,
 }
 
@@ -82,14 +89,18 @@ pub async fn run(config: Config, listener: TcpListener) -> Result<Infallible> {
     let name = format!("{} on chain {}", config.contract.address, terms.chain);
     let books = Books::open(&config.dir, &name)
         .with_context(|| format!("cannot use {}", config.dir.display()))?;
-    books.pass_over(&config.paid)?;
     let exchange = Exchange::new(Address(config.contract.address.into()), terms.judges.clone());
-    let market = Arc::new(Market { config, terms, books, view: Mutex::default(), exchange });
+    let (view, cells, rebuilt) = Default::default();
+    let market = Arc::new(Market { config, terms, books, view, cells, rebuilt, exchange });
     while let Err(error) = market.watch().await {
         tracing::warn!("trying again: {error:#}");
         tokio::time::sleep(period).await;
     }
     market.check_price()?;
+    let (Config { paid, settled, price, .. }, posted) =
+        (&market.config, market.view().payroll.price);
+    market.books.upgrade(if posted == 0 { *price } else { posted })?;
+    market.books.set_off(paid, settled)?;
     tracing::info!(tickets = %market.config.key.address(), %payer, "market started");
     let server = tokio::spawn(axum::serve(listener, http::routes(market.clone())).into_future());
     let mut doorman = Doorman::new(&market);
@@ -97,6 +108,7 @@ pub async fn run(config: Config, listener: TcpListener) -> Result<Infallible> {
         never = repeat("reading the contract", period, async || market.watch().await) => Ok(never),
         never = repeat("revoking", period, async || doorman.revoke().await) => Ok(never),
         never = repeat("penalizing", period, async || market.penalize().await) => Ok(never),
+        never = market.read_receipts() => Ok(never),
         never = repeat("paying", period, async || market.pay().await) => Ok(never),
         ended = server => Err(anyhow::anyhow!("the counter has stopped: {ended:?}")),
     }
@@ -112,27 +124,44 @@ impl Market {
     }
 
     async fn watch(&self) -> Result<()> {
-        let Config { contract, confirmations, .. } = &self.config;
+        let contract = &self.config.contract;
         let (block, last) = (contract.latest().await?, locked(&self.view).clone());
         let payroll = contract.read(block, calls::payrollCall {}).await?;
-        let confirmed = contract.confirmed(block, *confirmations).await?;
-        let workers = contract.staked(block).await?;
-        let is_admitted = |roster: &Roster, worker: &Address| {
-            roster.get(worker).is_some_and(|it| it.standing() == Standing::Admitted)
+        let workers = contract.roster(block).await?;
+        // The node is behind, or on a branch that has yet to prevail. Neither shows that a stake has gone.
+        let (highest, admitted) = match last.as_deref() {
+            Some(last) if block.height < last.highest => (last.highest, last.admitted.clone()),
+            last => (block.height, self.admitted(block, &workers, last).await?),
         };
-        let mut admitted = BTreeSet::from_iter(workers.keys().copied());
-        admitted.retain(|worker| is_admitted(&workers, worker));
-        let is_new = |worker| last.as_ref().is_none_or(|last| !last.admitted.contains(worker));
-        if admitted.iter().any(is_new) {
-            let earlier = contract.staked(confirmed).await?;
-            admitted.retain(|worker| is_admitted(&earlier, worker));
-        }
         let sheet = match last.and_then(|last| last.sheet.clone()) {
             Some(sheet) if sheet.root() == payroll.root => Some(sheet),
             _ => self.books.sheet(payroll.root)?.map(Arc::new),
         };
-        *locked(&self.view) = Some(Arc::new(View { block, workers, admitted, payroll, sheet }));
+        *locked(&self.view) =
+            Some(Arc::new(View { block, workers, highest, admitted, payroll, sheet }));
+        ensure!(block.height == highest, "the node is behind block {highest}, which it had before");
         Ok(())
+    }
+
+    async fn admitted(
+        &self,
+        block: Block,
+        workers: &Roster,
+        last: Option<&View>,
+    ) -> Result<BTreeSet<Address>> {
+        let Config { contract, confirmations, .. } = &self.config;
+        let is_admitted = |roster: &Roster, worker: &Address| {
+            roster.get(worker).is_some_and(|it| it.standing() == Standing::Admitted)
+        };
+        let mut admitted = BTreeSet::from_iter(workers.keys().copied());
+        admitted.retain(|worker| is_admitted(workers, worker));
+        let is_new = |worker: &Address| last.is_none_or(|last| !last.admitted.contains(worker));
+        if admitted.iter().any(is_new) {
+            let confirmed = contract.confirmed(block, *confirmations).await?;
+            let earlier = contract.staked(confirmed).await?;
+            admitted.retain(|worker| !is_new(worker) || is_admitted(&earlier, worker));
+        }
+        Ok(admitted)
     }
 
     /// Accuses whomever a quorum has voted against, and slashes whoever's window has passed.
@@ -141,10 +170,12 @@ impl Market {
         let now = view.block.time;
         let mut accusations = {
             let mut ballots = locked(&self.exchange.ballots);
-            ballots.retain(|it| view.workers.get(&it).is_some_and(|it| it.takes_votes(now)));
+            let is_behind = view.block.height < view.highest;
+            ballots.retain(|it| view.workers.get(&it).map_or(is_behind, |it| it.takes_votes(now)));
             ballots.accusations(self.terms.quorum)
         };
-        accusations.retain(|worker, _| view.workers[worker].may_be_accused(now));
+        accusations
+            .retain(|worker, _| view.workers.get(worker).is_some_and(|it| it.may_be_accused(now)));
         // The view may be from before this market's last call.
         let accused = each(accusations, async |(worker, call)| {
             if contract.worker(worker).await?.slashAt == 0 {

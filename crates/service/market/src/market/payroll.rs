@@ -1,20 +1,23 @@
 //! From each cell's receipts to a root in the contract. A leaf is all that its worker has ever earned,
 //! so no post, however repeated, stale or undone, pays anything twice.
 
-use alloy_primitives::U256;
-use anyhow::{Result, ensure};
-use futures::{StreamExt, TryStreamExt, future::join_all, stream};
-use shardproof_client::Client;
-use shardproof_protocol::{Address, Tally, api::ErrorCode};
+use std::convert::Infallible;
 
-use super::{Config, Market};
-use crate::sheet::Sheet;
+use alloy_primitives::U256;
+use anyhow::{Context, Result, ensure};
+use futures::{StreamExt, TryStreamExt, future::join_all, stream};
+use shardproof_protocol::api::{ErrorCode, MAX_CELLS};
+use shardproof_protocol::{Address, Tally};
+
+use super::{Config, Market, View, locked, prices::Prices};
+use crate::duty::repeat;
+use crate::sheet::{Earned, Sheet};
 use crate::{calls, ether, unix_seconds};
 
 const READS_AT_ONCE: usize = 16;
 
 impl Market {
-    /// Books that are older than the contract's root count paid receipts again, so the price must be the same.
+    /// Books that are older than the contract's root cannot tell which receipts were read at its price.
     pub(super) fn check_price(&self) -> Result<()> {
         let (view, ours) = (self.view(), self.config.price);
         ensure!(
@@ -26,77 +29,110 @@ impl Market {
         Ok(())
     }
 
-    /// A cell that is away holds up only its own receipts, unless the books are catching up.
-    pub(super) async fn pay(&self) -> Result<()> {
-        let read = self.read_receipts().await;
-        if read.is_err() && self.view().sheet.is_none() {
-            return read;
-        }
-        self.post().await.and(read)
-    }
-
-    async fn read_receipts(&self) -> Result<()> {
-        let cells = self.config.service.feeds().await?;
-        join_all(cells.iter().map(|(cell, feed)| self.read_cell(*cell, feed)))
-            .await
-            .into_iter()
-            .collect()
+    /// Each cell is read apart, so one that is away holds up only its own receipts.
+    pub(super) async fn read_receipts(&self) -> Infallible {
+        let (service, period) = (&self.config.service, self.config.period);
+        let list = repeat("listing the cells", period, async || {
+            let count = service.cells().await?.len();
+            locked(&self.cells).resize(count, false);
+            Ok(())
+        });
+        let read =
+            |cell| repeat("reading receipts", period, async move || self.read_cell(cell).await);
+        tokio::join!(list, join_all((0..MAX_CELLS).map(read))).0
     }
 
     /// After a restore it steps back until the service knows its place. Runs that come again are not counted again.
-    async fn read_cell(&self, cell: u32, feed: &Client) -> Result<()> {
-        let Config { signers, settled, price, .. } = &self.config;
-        let (mut limit, mut step) = (u64::MAX, 1);
-        loop {
-            let from = self.books.place(cell, limit)?;
-            match feed.receipt_page(from).await {
-                Err(error) if error.code() == Some(ErrorCode::Forked) && from.from > 0 => {
-                    (limit, step) = (from.from.saturating_sub(step), step.saturating_mul(2));
-                }
-                Err(error) => return Err(error.into()),
-                Ok(page) if page.is_empty() => return Ok(()),
-                Ok(page) => {
-                    if limit != u64::MAX {
-                        tracing::warn!(cell, "the receipts forked; reading on from {}", from.from);
-                    }
-                    let mut tally = Tally::new(signers[0]).also_signed_by(&signers[1..]);
-                    settled.iter().for_each(|claim| tally.add_settled(claim));
-                    self.books.count((cell, from), &page, tally, *price)?;
-                    (limit, step) = (u64::MAX, 1);
-                }
-            }
+    async fn read_cell(&self, cell: u32) -> Result<()> {
+        if cell > 0 && cell as usize >= locked(&self.cells).len() {
+            return Ok(());
         }
+        let Config { service, signers, price, .. } = &self.config;
+        let (feed, mut from, mut step) =
+            (service.in_cell(cell), self.books.place(cell, u64::MAX)?, 1);
+        loop {
+            let page = match feed.receipt_page(from).await {
+                Err(error) if error.code() == Some(ErrorCode::Forked) && from.from > 0 => {
+                    from = self.books.place(cell, from.from.saturating_sub(step))?;
+                    step = step.saturating_mul(2);
+                    continue;
+                }
+                page => page.with_context(|| format!("cell {cell}"))?,
+            };
+            let Some(last) = page.last() else { break };
+            if self.books.place(cell, last.cursor().from)?.after != last.cursor().after {
+                if step > 1 {
+                    tracing::warn!(cell, "the receipts forked; reading on from {}", from.from);
+                }
+                let tally = Tally::new(signers[0]).also_signed_by(&signers[1..]);
+                self.books.count((cell, from), &page, tally, *price)?;
+                step = 1;
+            }
+            from = last.cursor();
+        }
+        locked(&self.cells).get_mut(cell as usize).into_iter().for_each(|is_read| *is_read = true);
+        Ok(())
     }
 
-    /// Only a key that was staked has an owner to pay.
-    async fn post(&self) -> Result<()> {
-        let Config { contract, wallet, price, pay_every, .. } = &self.config;
-        let (view, mut earned) = (self.view(), self.books.earned()?);
+    /// All that a post says follows from the view's block, and it takes that block's nonce. So none is
+    /// funded twice, though the node is behind or an earlier post was under way.
+    pub(super) async fn pay(&self) -> Result<()> {
+        let (Config { contract, wallet, price, pay_every, .. }, view) = (&self.config, self.view());
+        let last = &view.payroll;
+        if view.sheet.is_none() && *locked(&self.rebuilt) != last.root {
+            self.rebuild(&view).await?;
+            *locked(&self.rebuilt) = last.root;
+        }
+        let mut earned = self.books.earned()?;
+        // Only a key that was staked has an owner to pay.
         earned.retain(|worker, _| view.workers.contains_key(worker));
         let sheet = Sheet::new(earned);
         let root = sheet.root();
-        if root == view.payroll.root {
+        if root == last.root {
             return if view.sheet.is_some() { Ok(()) } else { self.books.keep(&sheet) };
         }
-        // The view may be from before this market's last post.
-        let block = contract.latest().await?;
-        let last = contract.read(block, calls::payrollCall {}).await?;
         let due = last.postedAt.saturating_add(pay_every.as_secs());
-        if root.is_zero() || root == last.root || block.time.max(unix_seconds()) < due {
+        if root.is_zero() || view.block.time.max(unix_seconds()) < due {
+            return Ok(());
+        }
+        let postscript = self.books.prices(*price)?.postscript();
+        // The view may be from before this market's last post.
+        if contract.read(contract.latest().await?, calls::payrollCall {}).await?.root != last.root {
             return Ok(());
         }
         self.books.keep(&sheet)?;
-        // Rebuilt books may give a worker less than it has had. That must not come out of others' pay.
-        let share = async |worker: &Address| {
-            let paid = contract.read(block, calls::paidCall { worker: worker.0.into() }).await?;
-            anyhow::Ok(paid.max(sheet.earned.get(worker).copied().unwrap_or_default()))
+        // A worker may have had more than its leaf. That must not come out of others' pay.
+        let share = |(worker, paid): (Address, U256)| {
+            sheet.earned.get(&worker).map_or(paid, |it| paid.max(*it))
         };
-        let shares = stream::iter(view.workers.keys()).map(share).buffered(READS_AT_ONCE);
-        let total: U256 = shares.try_collect::<Vec<_>>().await?.into_iter().sum();
-        let funds = total.saturating_sub(last.funded);
+        let total: U256 = self.collected(&view).await?.into_iter().map(share).sum();
+        let (call, funds) =
+            (calls::postCall { root, total, price: *price }, total.saturating_sub(last.funded));
         let hash =
-            wallet.send(contract, calls::postCall { root, total, price: *price }, funds).await?;
+            wallet.send_after(Some(view.block), contract, (call, &postscript), funds).await?;
         tracing::info!(%root, "posted {} of pay, {} of it newly funded, in {hash}", ether(total), ether(funds));
         Ok(())
+    }
+
+    /// Brings books that lack the contract's last post up to it.
+    async fn rebuild(&self, view: &View) -> Result<()> {
+        let cells = locked(&self.cells).clone();
+        let is_read = !cells.is_empty() && !cells.contains(&false);
+        ensure!(is_read, "the books are being rebuilt, which takes the receipts of every cell");
+        let (contract, last) = (&self.config.contract, &view.payroll);
+        let calls = contract.calls_at(last.postedAt, self.terms.payer, view.block).await?;
+        let mut posts = calls.iter().filter_map(|input| Prices::read(input).ok());
+        let (_, prices) = posts.rfind(|(post, _)| post.root == last.root).context(
+            "the node lacks the transaction of the last post, which has its prices: use another --rpc-url",
+        )?;
+        self.books.rebuild(&prices, &self.collected(view).await?)
+    }
+
+    async fn collected(&self, view: &View) -> Result<Earned> {
+        let paid = async |&worker: &Address| {
+            let call = calls::paidCall { worker: worker.0.into() };
+            Ok((worker, self.config.contract.read(view.block, call).await?))
+        };
+        stream::iter(view.workers.keys()).map(paid).buffered(READS_AT_ONCE).try_collect().await
     }
 }

@@ -1,0 +1,139 @@
+//! Pay and admission with old books, payments by hand, and a node that is limited or behind.
+
+use std::fs;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
+
+use serde_json::{Value, json};
+use shardproof_lab::scratch::Scratch;
+use shardproof_lab::staking::{STAKE, Stage, until};
+use shardproof_market::{Counter, U256};
+
+use crate::node::{hosted, limit};
+
+async fn without_judges(dir: &Scratch) -> Stage {
+    let stage = crate::stage(dir, &[]).await;
+    stage.judges.iter().for_each(|(judge, _)| judge.kill());
+    stage
+}
+
+fn restart_market(stage: &Stage, flags: &str) {
+    stage.market.restart_once_with(|launch| launch.args(flags.split(' '))).unwrap();
+}
+
+#[tokio::test]
+async fn rebuilt_books_keep_the_price_that_each_receipt_was_paid_at() {
+    let dir = Scratch::new();
+    let stage = without_judges(&dir).await;
+    let member = stage.enrol("worker").await.unwrap();
+    let _worker = stage.start(&member, None).unwrap();
+    until("it joins", async || Ok(stage.session(&member).await?.is_some())).await.unwrap();
+    let (mut at_five, mut owed) = (U256::ZERO, U256::ZERO);
+    for (cell, price, loses_books) in
+        [(0, 5, false), (1, 10, false), (0, 10, true), (1, 5, false), (0, 5, true)]
+    {
+        stage.market.kill();
+        if loses_books {
+            fs::remove_dir_all(dir.path().join("market")).unwrap();
+        }
+        stage.prove(cell).await.unwrap();
+        restart_market(&stage, &format!("--price-gwei {price}"));
+        let before = std::mem::replace(&mut at_five, stage.tally().await.unwrap()[&member.address]);
+        let due = (at_five - before) * U256::from(price / 5);
+        owed += due;
+        assert_eq!(stage.collect(&member, owed).await.unwrap(), due);
+    }
+}
+
+#[tokio::test]
+async fn receipts_that_are_paid_by_hand_after_the_market_has_read_them_are_not_posted() {
+    let dir = Scratch::new();
+    let stage = without_judges(&dir).await;
+    let member = stage.enrol("worker").await.unwrap();
+    let _worker = stage.start(&member, None).unwrap();
+    stage.chain.call("anvil_setBalance", json!([stage.payer.address(), "0x0"])).await.unwrap();
+    stage.prove(0).await.unwrap();
+    let by_hand = stage.tally().await.unwrap()[&member.address];
+    let counter = Counter::new(&stage.market_url.parse().unwrap()).unwrap();
+    let is_read = async || Ok(counter.pay(member.address).await?.earned == by_hand);
+    until("the market has read it", is_read).await.unwrap();
+
+    let paid = dir.path().join("paid.json");
+    fs::rename(dir.path().join("receipts.json"), &paid).unwrap();
+    restart_market(&stage, &format!("--paid {}", paid.display()));
+    stage.chain.fund(stage.payer.clone()).await.unwrap();
+    stage.prove(0).await.unwrap();
+    let rest = stage.tally().await.unwrap()[&member.address] - by_hand;
+    assert_eq!(stage.collect(&member, rest).await.unwrap(), rest);
+}
+
+#[tokio::test]
+async fn pay_is_posted_for_more_keys_than_the_node_allows_calls_in_a_second() {
+    let dir = Scratch::new();
+    let stage = without_judges(&dir).await;
+    stage.market.kill();
+    for idle in 0..10 {
+        stage.enrol(&format!("idle-{idle}")).await.unwrap();
+    }
+    let member = stage.enrol("worker").await.unwrap();
+    restart_market(
+        &stage,
+        &format!("--poll-every 2 --rpc-url {}", hosted(&stage.chain.url, limit(5)).await),
+    );
+    let _worker = stage.start(&member, None).unwrap();
+    stage.prove(0).await.unwrap();
+    let earned = stage.tally().await.unwrap()[&member.address];
+    assert_eq!(stage.collect(&member, earned).await.unwrap(), earned);
+}
+
+#[tokio::test]
+async fn a_node_that_falls_behind_a_stake_costs_its_worker_nothing() {
+    let dir = Scratch::new();
+    let stage = without_judges(&dir).await;
+    let old = stage.chain.call("eth_blockNumber", json!([])).await.unwrap();
+    let (member, stale) = (stage.enrol("worker").await.unwrap(), Arc::new(AtomicU32::new(0)));
+    let left = stale.clone();
+    let lag = move |request: &mut Value| {
+        if request["params"][0] == "latest" && left.load(SeqCst) > 0 {
+            request["params"][0] = old.clone();
+            left.fetch_sub(1, SeqCst);
+        }
+        true
+    };
+    restart_market(&stage, &format!("--rpc-url {}", hosted(&stage.chain.url, lag).await));
+    let _worker = stage.start(&member, None).unwrap();
+    until("it joins", async || Ok(stage.session(&member).await?.is_some())).await.unwrap();
+    stage.prove(0).await.unwrap();
+    stale.store(8, SeqCst);
+    until("the node has caught up", async || Ok(stale.load(SeqCst) == 0)).await.unwrap();
+    assert!(!fs::read_to_string(stage.market.log()).unwrap().contains("revoked"));
+}
+
+#[tokio::test]
+async fn a_deposit_that_is_killed_and_repeated_does_not_wait_behind_itself() {
+    let dir = Scratch::new();
+    let stage = without_judges(&dir).await;
+    let (owner, sends) = (stage.chain.account().await.unwrap(), Arc::new(AtomicU32::new(0)));
+    let seen = sends.clone();
+    let count = move |request: &mut Value| {
+        seen.fetch_add((request["method"] == "eth_sendRawTransaction").into(), SeqCst);
+        true
+    };
+    let node = hosted(&stage.chain.url, count).await;
+    stage.chain.call("evm_setIntervalMining", json!([0])).await.unwrap();
+    stage.chain.call("evm_setAutomine", json!([false])).await.unwrap();
+    let words = format!("stake deposit --dir worker --ether {STAKE} --rpc-url {node}");
+    let nonce = async || {
+        stage.chain.call("eth_getTransactionCount", json!([owner.address(), "pending"])).await
+    };
+    tokio::select! {
+        ended = stage.run(&words, &owner) => panic!("{ended:?}"),
+        waits = until("it waits", async || Ok(nonce().await? == "0x1")) => waits.unwrap(),
+    }
+    let mine = async {
+        until("it sends again", async || Ok(sends.load(SeqCst) > 1)).await?;
+        stage.chain.call("evm_setIntervalMining", json!([1])).await
+    };
+    tokio::try_join!(stage.run(&words, &owner), mine).unwrap();
+    assert_eq!(nonce().await.unwrap(), "0x1");
+}

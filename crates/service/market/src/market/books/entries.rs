@@ -1,0 +1,93 @@
+//! What each run adds to its workers' earnings. The sums change only together with these.
+
+use std::collections::BTreeSet;
+
+use alloy_primitives::U256;
+use anyhow::Result;
+use redb::{ReadableTable, Table, TableDefinition, WriteTransaction};
+use serde::{Deserialize, Serialize};
+use shardproof_circuit::Digest;
+use shardproof_protocol::{Address, Id, Payslip, Settled, api::NumberedReceipt};
+
+use super::EARNED;
+
+/// An [`Entry`] for each run, as JSON.
+pub(super) const ENTRIES: TableDefinition<[u8; 16], &[u8]> = TableDefinition::new("entries");
+
+/// All that the market knows of one run.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Entry {
+    /// The cell, the number and the digest of its first receipt.
+    pub(super) receipt: Option<(u32, u64, Digest)>,
+    /// What each worker has earned in that, in microseconds of one core.
+    pub(super) costs: Vec<(Address, u64)>,
+    /// In wei, for each of those.
+    pub(super) price: u128,
+    /// Whether a receipt of it was paid in another way.
+    pub(super) is_paid: bool,
+    /// Those that were paid by hand.
+    pub(super) claims: BTreeSet<Settled>,
+}
+
+impl Entry {
+    pub(super) fn counting(self, first: &NumberedReceipt, price: u128) -> Self {
+        let receipt = &first.receipt.receipt;
+        let workers = BTreeSet::from_iter(receipt.workers.iter().map(|it| it.worker));
+        let costs = workers.into_iter().map(|it| (it, Payslip::of(receipt, it).earned())).collect();
+        Self {
+            receipt: Some((first.cell(), first.number, first.receipt.digest)),
+            costs,
+            price,
+            ..self
+        }
+    }
+
+    /// What the contract is to pay each worker, in wei.
+    pub(super) fn dues(&self) -> impl Iterator<Item = (Address, U256)> {
+        self.costs.iter().filter(|_| !self.is_paid).map(|&(worker, cost)| {
+            let advance = Settled::advance(self.claims.iter().filter(|it| it.worker == worker));
+            (worker, U256::from(cost.saturating_sub(advance)) * U256::from(self.price))
+        })
+    }
+}
+
+pub(super) struct Entries<'a> {
+    entries: Table<'a, [u8; 16], &'static [u8]>,
+    earned: Table<'a, [u8; 20], [u8; 32]>,
+}
+
+impl<'a> Entries<'a> {
+    pub(super) fn open(change: &'a WriteTransaction) -> Result<Self> {
+        Ok(Self { entries: change.open_table(ENTRIES)?, earned: change.open_table(EARNED)? })
+    }
+
+    pub(super) fn runs(&self) -> Result<Vec<Id>> {
+        self.entries.iter()?.map(|row| Ok(Id(row?.0.value()))).collect()
+    }
+
+    pub(super) fn get(&self, run: Id) -> Result<Entry> {
+        let entry = self.entries.get(run.0)?.map(|json| serde_json::from_slice(json.value()));
+        Ok(entry.transpose()?.unwrap_or_default())
+    }
+
+    pub(super) fn put(&mut self, run: Id, entry: &Entry) -> Result<()> {
+        for (worker, wei) in entry.dues() {
+            self.adjust(worker, |earned| earned + wei)?;
+        }
+        for (worker, wei) in self.get(run)?.dues() {
+            self.adjust(worker, |earned| earned.saturating_sub(wei))?;
+        }
+        self.entries.insert(run.0, &*serde_json::to_vec(entry)?)?;
+        Ok(())
+    }
+
+    /// A worker that has earned nothing has no leaf.
+    pub(super) fn adjust(&mut self, worker: Address, to: impl FnOnce(U256) -> U256) -> Result<()> {
+        let before = self.earned.remove(worker.0)?.map_or([0; 32], |it| it.value());
+        let after = to(U256::from_be_bytes(before));
+        if !after.is_zero() {
+            self.earned.insert(worker.0, after.to_be_bytes())?;
+        }
+        Ok(())
+    }
+}

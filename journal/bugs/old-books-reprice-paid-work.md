@@ -1,0 +1,18 @@
+# Old books gave paid work a new price
+
+**Found by.** An independent test of the market.
+
+**How it showed.** Work was paid at 10 gwei, the price was cut to 5, and the market's folder came back from a backup. The next three batches earned nothing. After a rise, old work was paid again.
+
+**Cause.** Only the books knew from which receipt a price held.
+
+**Fix.** Each post carries the earlier prices, by cell and receipt, behind its arguments. Deployed contracts ignore those bytes. Books that lack the last post read every feed, find that transaction by the time in the contract, and give each receipt its price.
+A worker that has collected more than the rebuilt sum keeps that, so receipts that the service has lost no longer come out of its later pay.
+
+**Options.** Refusing old books leaves no way on. Posting each worker's sum would be exact even for lost receipts, but costs gas for every key that ever earned. Events have no price, and many nodes limit logs.
+
+**Cost.** 96 bytes in each post for each cell and change of price. A rebuild needs a node that has the last post's block.
+
+**Still open.** Posts of earlier versions have no prices. If earlier books had several, their receipts are rebuilt at the last.
+
+**Tests.** `rebuilt_books_keep_the_price_that_each_receipt_was_paid_at`, and the unit test of `prices.rs`.
