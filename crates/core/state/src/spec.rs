@@ -6,7 +6,8 @@ use shardproof_circuit::Digest;
 use shardproof_protocol::{Id, JobName};
 use shardproof_prover::CutKey;
 
-use crate::records::Calculated;
+use crate::keys;
+use crate::records::{Calculated, Statement, Stored};
 
 /// The circuit and the witnesses of one run.
 #[derive(Clone)]
@@ -27,4 +28,30 @@ pub struct RunSpec {
     pub upload: Id,
     /// The lots that it pays for. Only a run that is about to be recorded has any.
     pub calculated: Option<Arc<Calculated>>,
+}
+
+/// What a live job reads from the blob store.
+pub struct JobInputs {
+    /// What the job proves.
+    pub statement: Statement,
+    /// The folder of its witness.
+    pub upload: Id,
+    /// Where in that folder each slice is.
+    pub manifest: Stored,
+    pub(crate) cut: Digest,
+    pub(crate) key: Option<Arc<CutKey>>,
+}
+
+impl JobInputs {
+    /// Whether this blob is part of the witness.
+    pub fn has_in_witness(&self, blob: &str) -> bool {
+        blob.starts_with(&keys::upload(self.upload))
+    }
+
+    /// Whether it is that, or one of the keys.
+    pub fn has(&self, blob: &str) -> bool {
+        let chunks = self.key.iter().flat_map(|key| &key.chunks);
+        let inputs = chunks.flat_map(|chunk| chunk.keys()).map(|(input, _)| input.digest);
+        self.has_in_witness(blob) || inputs.chain([self.cut]).any(|it| keys::key(it) == blob)
+    }
 }

@@ -156,6 +156,13 @@ pub fn describe(job: &JobStatus) -> String {
         }
         _ => Ok(()),
     };
+    if let Some(blob) = &job.unreadable {
+        let remedy = match blob.starts_with(shardproof_coordinator::keys::UPLOADS) {
+            true => "submit the same witness again",
+            false => "register the circuit again",
+        };
+        let _ = write!(text, "; {blob} cannot be read, and if that lasts, {remedy}");
+    }
     if let Some(end) = job.expected_at {
         let seconds = end.saturating_sub(job.acknowledged_at) as f64 / 1e3;
         let _ = write!(text, ", expected to take {seconds:.1} s in all");

@@ -20,6 +20,7 @@ use crate::storing::find_proof;
 const PATIENCE: Duration = Duration::from_secs(10);
 const READS_AT_ONCE: usize = 8;
 const BETWEEN_TRIES: Duration = Duration::from_secs(1);
+const AFTER_A_LOSS: Duration = Duration::from_secs(10);
 
 /// A cut key that has yet to be read.
 pub struct Wanted {
@@ -27,6 +28,7 @@ pub struct Wanted {
     /// The tenant and statement of each live job, with the proofs that its twins have. The last
     /// leader may have died between a proof and its sharing.
     twins: Vec<(String, Statement, Vec<Stored>)>,
+    was_lost: bool,
 }
 
 /// What the store has said of one.
@@ -37,14 +39,18 @@ pub struct Found {
     unshared: Vec<(String, Proved)>,
 }
 
-/// Those that were read in good time, and the others, which `records` then has as unread.
+/// Those that were read in good time, and those to go on reading. `records` learns which are unread.
 pub async fn read_all(shop: &Workshop, records: &mut LedgerRecords) -> (Vec<Found>, Vec<Wanted>) {
     let mut all = BTreeMap::new();
     for (name, tenant) in &records.tenants {
         for (&circuit, cut) in
             tenant.circuits.iter().filter(|it| !tenant.retired.contains_key(it.0))
         {
-            let wanted = all.entry(cut.key).or_insert(Wanted { cut: cut.key, twins: Vec::new() });
+            let wanted = all.entry(cut.key).or_insert(Wanted {
+                cut: cut.key,
+                twins: Vec::new(),
+                was_lost: false,
+            });
             let jobs = || tenant.jobs.values();
             let live = jobs().filter(|job| job.run().is_some()).filter_map(|job| job.statement);
             for statement in live.filter(|statement| statement.circuit == circuit) {
@@ -58,14 +64,22 @@ pub async fn read_all(shop: &Workshop, records: &mut LedgerRecords) -> (Vec<Foun
     let reads = stream::iter(reads).buffer_unordered(READS_AT_ONCE);
     let reads: Vec<_> = reads.take_until(tokio::time::sleep(PATIENCE)).collect().await;
     let found = Vec::from_iter(reads.into_iter().flatten());
-    found.iter().for_each(|found| drop(all.remove(&found.cut)));
+    let lost = Vec::from_iter(found.iter().filter_map(|it| all.remove(&it.cut)?.again(it)));
     records.unread_keys = all.keys().copied().collect();
-    (found, all.into_values().collect())
+    (found, all.into_values().chain(lost).collect())
 }
 
 impl Wanted {
+    /// A key that is lost is still wanted, since it may come back.
+    pub fn again(self, found: &Found) -> Option<Self> {
+        found.key.is_none().then(|| Self { twins: Vec::new(), was_lost: true, ..self })
+    }
+
     /// Returns once the key has been read, or is known to be lost.
     pub async fn insist(&self, shop: &Workshop) -> Found {
+        if self.was_lost {
+            tokio::time::sleep(AFTER_A_LOSS).await;
+        }
         loop {
             match self.read(shop).await {
                 Ok(found) => return found,

@@ -58,7 +58,9 @@ async fn prefetch_cut(key_blobs: &Blobs, mark: &str, room: &mut u64) -> anyhow::
     let fetch = |shard| async move {
         match key_blobs.get(&keys::key(shard), shard).await {
             // Trying again would read all the others again, every few seconds.
-            Err(error) if error.is_loss() => tracing::error!("{error}; register its circuit again"),
+            Err(error) if error.needs_mending() => {
+                tracing::error!("{error}; register its circuit again")
+            }
             read => drop(read?),
         }
         anyhow::Ok(())

@@ -119,5 +119,5 @@ pub async fn constraint(
 fn unless_lost<T>(
     read: Result<T, shardproof_store::Error>,
 ) -> Result<Option<T>, shardproof_store::Error> {
-    read.map(Some).or_else(|error| if error.is_loss() { Ok(None) } else { Err(error) })
+    read.map(Some).or_else(|error| if error.needs_mending() { Ok(None) } else { Err(error) })
 }

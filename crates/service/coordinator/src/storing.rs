@@ -100,7 +100,11 @@ async fn load_entry(
     before: &[&EntryRecord],
     blobs: &Blobs,
 ) -> Result<Record, Error> {
-    let body = entry.body.salvage::<Option<Body>>(blobs).await?.flatten();
+    let body = match entry.body.salvage::<Option<Body>>(blobs).await {
+        // Answers can be asked for again, and the record has their signatures.
+        Err(Error::Unreadable(_)) => None,
+        body => body?.flatten(),
+    };
     Ok(Record { head: entry.head.clone(), body: body.or_else(|| entry.signatures(before)) })
 }
 

@@ -22,6 +22,7 @@ use crate::records::{Verdicts, key, verdict_page_blob};
 const PATIENCE: Duration = Duration::from_secs(3);
 const READS_AT_ONCE: usize = 16;
 const BETWEEN_TRIES: Duration = Duration::from_secs(1);
+const AFTER_A_LOSS: Duration = Duration::from_secs(10);
 
 /// What the store has said of a page.
 pub struct Page {
@@ -31,8 +32,9 @@ pub struct Page {
     is_given_up: bool,
 }
 
-/// Reads that end once their page is given, or is known to be lost.
-pub type Reads = FuturesUnordered<BoxFuture<'static, Page>>;
+/// It ends once its page is given, or is known to be lost.
+pub type Read = BoxFuture<'static, Page>;
+pub type Reads = FuturesUnordered<Read>;
 
 /// Adds the pages that are read in good time to `verdicts`, and returns the reads of the others.
 pub async fn read_all(shop: &Workshop, verdicts: &mut Verdicts) -> Reads {
@@ -40,12 +42,15 @@ pub async fn read_all(shop: &Workshop, verdicts: &mut Verdicts) -> Reads {
     let turns = Arc::new(Semaphore::new(READS_AT_ONCE));
     let begin = |&number: &u64| insist(shop.clone(), turns.clone(), number).boxed();
     let mut reads: Reads = verdicts.unread.iter().map(begin).collect();
+    let mut lost = Vec::new();
     let all = async {
-        while let Some(Page { number, bytes, is_given_up }) = reads.next().await {
-            verdicts.page_read(number, &bytes, is_given_up);
+        while let Some(page) = reads.next().await {
+            verdicts.page_read(page.number, &page.bytes, page.is_given_up);
+            lost.extend(page.again(shop));
         }
     };
     drop(timeout(PATIENCE, all).await);
+    reads.extend(lost);
     reads
 }
 
@@ -70,6 +75,13 @@ async fn read(shop: &Workshop, number: u64) -> Result<Page, Error> {
 }
 
 impl Page {
+    /// The next read of a page that is lost, since it may come back.
+    pub fn again(&self, shop: &Workshop) -> Option<Read> {
+        let read = insist(shop.clone(), Arc::new(Semaphore::new(1)), self.number);
+        let is_missed = self.bytes.is_empty() && !self.is_given_up;
+        is_missed.then(|| sleep(AFTER_A_LOSS).then(|()| read).boxed())
+    }
+
     /// Tells a core that began without it.
     pub fn tell(&self, core: &mut Core) {
         let convicts = core.proving(|it| it.page_read(self.number, &self.bytes, self.is_given_up));

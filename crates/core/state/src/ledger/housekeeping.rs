@@ -3,12 +3,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use shardproof_circuit::Digest;
-use shardproof_protocol::{Id, api::owner_of};
+use shardproof_protocol::{
+    Id,
+    api::{ApiError, owner_of},
+};
 use shardproof_writes::{MAX_WRITES, Write};
 
-use super::Ledger;
+use super::{Ledger, submission::OpenUpload};
 use crate::{
-    records::{Cause, Due, Shelf, Shelved, Stage, encode, key, put},
+    records::{Cause, Due, Shelf, Shelved, Stage, Statement, UploadRecord, encode, key, put},
+    spec::JobInputs,
     time::{SECOND, Time},
 };
 
@@ -64,6 +68,35 @@ impl Ledger {
         let kept = self.uploads.keys().copied().chain(self.calculator_folders());
         let for_spans = self.tenants.values().flat_map(|tenant| tenant.kept.values());
         kept.chain(witnesses.map(|it| it.upload)).chain(for_spans.map(|it| it.upload)).collect()
+    }
+
+    /// `None` unless the batch is live.
+    pub fn inputs_of(&self, tenant: &str, batch: u64) -> Option<JobInputs> {
+        let job = self.unarchived(tenant, batch).ok().filter(|job| job.run().is_some())?;
+        let (statement, witness) = job.statement.zip(job.witness.as_ref())?;
+        Some(JobInputs {
+            statement,
+            upload: witness.upload,
+            manifest: witness.manifest.clone()?,
+            cut: self.cut(tenant, statement.circuit)?.key,
+            key: self.circuit(tenant, statement.circuit).ok(),
+        })
+    }
+
+    /// Opens an upload for a batch that is live. It starts no work, and ends when it is submitted.
+    pub fn open_to_mend(
+        &mut self,
+        tenant: &str,
+        batch: u64,
+        statement: Statement,
+    ) -> Result<Id, ApiError> {
+        let allowance = self.unarchived(tenant, batch)?.allowance;
+        self.make_room(tenant, batch, statement)?;
+        let (id, record) =
+            (self.fresh_id(), UploadRecord { tenant: tenant.into(), batch, statement, allowance });
+        self.commit(vec![put(key::upload(id), &record)]);
+        self.uploads.insert(id, OpenUpload::new(self.now, record));
+        Ok(id)
     }
 
     /// Those whose job its tenant has skipped.

@@ -28,6 +28,7 @@ pub fn status_of(tenant: &str, batch: u64, job: &JobRecord, next_batch: u64) -> 
         statement: job.statement.map(|statement| statement.digest),
         witnesses: job.statement.map(|statement| statement.witnesses),
         waiting,
+        unreadable: None,
         failure: if let Stage::Failed(failure) = &job.stage { Some(failure.into()) } else { None },
         span: if let Stage::Spanned(span) = job.stage { Some(span) } else { None },
         tries: job.runs,

@@ -72,6 +72,8 @@ pub struct Verdicts {
     pub unread: BTreeSet<u64>,
     /// How many of them are lost, and have not been given up.
     pub lost_pages: u64,
+    /// Which those are.
+    missing: BTreeSet<u64>,
     filter: Option<ConvictFilter>,
     earlier_runs: OnceLock<BTreeSet<Id>>,
     /// Those of the metadata store. One that is lost is not among them, and so stays there.
@@ -127,14 +129,17 @@ impl Verdicts {
     pub fn page_read(&mut self, page: u64, bytes: &[u8], is_given_up: bool) -> Vec<Convict> {
         let (record, known) = (verdict_page_blob(page), self.convicts.len());
         self.unread.remove(&page);
+        self.missing.remove(&page);
+        self.lost.retain(|_, holder| *holder != record);
         if let Err(error) = self.add_page(bytes)
             && !is_given_up
         {
-            tracing::error!("cannot read the record {record}, and its bans are void: {error}");
+            tracing::error!("cannot read the record {record}: {error}");
             let gone = numbers(page).filter(|number| !self.recent.contains_key(number));
             self.lost.extend(gone.map(|number| (number, record.clone())));
-            self.lost_pages += 1;
+            self.missing.insert(page);
         }
+        self.lost_pages = self.missing.len() as u64;
         self.convicts[known..].to_vec()
     }
 
@@ -144,16 +149,20 @@ impl Verdicts {
         Some((from.max(numbers(page).start), verdict_page_blob(page)))
     }
 
-    /// The blob of an unread page, unless no such page can ban this worker.
+    /// The blob of a page that is unread or lost, unless no such page can ban this worker.
     pub fn unread_page_of(&self, worker: Address) -> Option<String> {
         let is_clear = self.filter.as_ref().is_some_and(|filter| !filter.may_have(worker));
-        self.unread.first().filter(|_| !is_clear).map(|&page| verdict_page_blob(page))
+        self.unread
+            .first()
+            .or(self.missing.first())
+            .filter(|_| !is_clear)
+            .map(|&page| verdict_page_blob(page))
     }
 
     /// Brings the filter up to date, if that is possible. Returns whether it has changed.
     pub fn refresh_filter(&mut self) -> bool {
         let before = self.filter.clone();
-        if self.unread.is_empty() && self.pages > 0 {
+        if self.unread.is_empty() && self.missing.is_empty() && self.pages > 0 {
             self.filter.get_or_insert_with(ConvictFilter::new);
         }
         if let Some(filter) = &mut self.filter {

@@ -225,7 +225,7 @@ impl Registrar {
         let turns = self.turns(tenant);
         let _turn = turns.checking.lock().await;
         match check.run(&leader.shop, &self.checking, key).await {
-            Err(error) if !error.is_loss() => Err(store_error(error)),
+            Err(error) if !error.needs_mending() => Err(store_error(error)),
             checked => Ok(checked.err()),
         }
     }

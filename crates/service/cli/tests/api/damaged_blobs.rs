@@ -165,7 +165,7 @@ async fn blobs_that_give_errors_keep_nobody_from_leading_and_are_mended_as_other
     [&first_copy, &pack].into_iter().for_each(|file| make_unreadable(file).unwrap());
     service.cluster.coordinators[0].process.restart().unwrap();
     service.cluster.fleet.add(vec![Role::Worker]).unwrap();
-    service.lost(0, pack.strip_prefix(service.blob("")).unwrap().to_str().unwrap()).await;
+    service.waits_for(0, pack.strip_prefix(service.blob("")).unwrap().to_str().unwrap()).await;
     assert!(fs::read(first_copy).unwrap() == cut_key.to_bytes());
 
     make_unreadable(&service.blob(&shard)).unwrap();

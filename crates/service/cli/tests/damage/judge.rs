@@ -91,7 +91,8 @@ impl<'a> Judge<'a> {
         }
     }
 
-    /// An answer that shows the batch, which may only have moved forward.
+    /// An answer that shows the batch, which may only have moved forward. `None` if the batch
+    /// waits for a remedy.
     pub fn status(&mut self, batch: Batch, answer: Result<JobStatus, Error>) -> Option<JobState> {
         let now = self.answer(Breach::Batch, batch.shape.tenant(), batch, answer)?;
         let before = self.jobs.insert(batch.name(), now.clone());
@@ -109,6 +110,10 @@ impl<'a> Judge<'a> {
                 self.hold(Breach::NotOwned, is_old, (batch, failure));
             }
             None => {}
+        }
+        if let Some(blob) = &now.unreadable {
+            self.owned(batch.shape.tenant(), batch, blob);
+            return None;
         }
         Some(now.state)
     }

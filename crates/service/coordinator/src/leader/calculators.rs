@@ -24,7 +24,7 @@ impl Leader {
     /// A calculator's .wasm file. One copy is mended from the other.
     pub async fn calculator_file(&self, record: CalculatorRecord) -> Result<Bytes> {
         let read = self.shop.blobs.get_either(&record.blobs()[0], record.digest).await;
-        read.map_err(|error| match error.is_loss() {
+        read.map_err(|error| match error.needs_mending() {
             true => unavailable(anyhow::anyhow!("{error}; register the calculator again")),
             false => unavailable(error),
         })

@@ -1,5 +1,7 @@
 //! The calls of an upload, from its opening to the acknowledgement.
 
+mod mending;
+
 use std::time::Duration;
 
 use futures::future::Either;
@@ -44,6 +46,10 @@ impl Leader {
         public: Vec<Fr>,
         deadline_s: Option<u64>,
     ) -> Result<Opened> {
+        if self.witness_to_mend(tenant, batch, statement).await?.is_some() {
+            let open = move |l: &mut Ledger, t: &str| l.open_to_mend(t, batch, statement);
+            return self.change_then(tenant, open, |_, _, id| Ok(id)).await.map(Opened::Upload);
+        }
         let or_job = move |l: &Ledger, t: &str, upload| match upload {
             Some(upload) => Ok(Either::Left(upload)),
             None => l.job(t, batch).map(Either::Right),
@@ -145,6 +151,10 @@ impl Leader {
                         let _ = self
                             .count_pack(tenant, id, 2 * blob.len() as u64, Duration::ZERO)
                             .await;
+                    }
+                    let job = self.witness_to_mend(tenant, upload.batch, upload.statement).await?;
+                    if let Some(job) = job {
+                        self.mend_witness(&job, id, &manifest).await?;
                     }
                     let stored = Stored::save(&self.shop.blobs, &keys::upload(id), &manifest).await;
                     let digests: Vec<_> =

@@ -45,7 +45,7 @@ impl Blobs {
         };
         // Both at once, since each may take long to be found damaged.
         let first = Box::pin(async {
-            if failure.is_loss() { Err(failure.clone()) } else { self.get(key, digest).await }
+            if failure.needs_mending() { Err(failure.clone()) } else { self.get(key, digest).await }
         });
         let bytes = match select(first, Box::pin(self.get_stored(&copy, digest))).await {
             Either::Left((Ok(bytes), _)) => return Ok(bytes),

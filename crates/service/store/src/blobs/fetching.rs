@@ -2,19 +2,16 @@
 
 use std::io::ErrorKind;
 use std::ops::Range;
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::TryStreamExt;
 use object_store::{GetOptions, GetRange, ObjectStoreExt};
-use tokio::time::Instant;
 
-use super::{Key, Objects, link};
+use super::link::{self, Heard};
+use super::{Key, Objects};
 use crate::Error;
 use crate::error::{Miss, io_kind};
 
-/// A node that ends a read later than this after its last byte may have timed out on a peer.
-pub(super) const PROMPTLY: Duration = Duration::from_secs(4);
 /// After a read is cut, so little is asked for. A store that sheds large answers serves that, and
 /// one that cannot read the blob does not. Garage keeps a smaller blob with its metadata.
 pub(super) const LITTLE_BYTES: u64 = 4 << 10;
@@ -87,8 +84,8 @@ pub(super) async fn from_node(
     }
     let (mut bytes, mut version, mut most) = (Vec::new(), None, None);
     'requests: loop {
-        let (done, mut latest) = (bytes.len(), Instant::now());
-        let (found, is_about_the_blob) =
+        let done = bytes.len();
+        let (found, heard) =
             link::heard(node.get_opts(name, wanted.after(done as u64, most))).await;
         let error = match found {
             Ok(found) if !wanted.allows(found.meta.size) => return Ok(None),
@@ -109,7 +106,6 @@ pub(super) async fn from_node(
                         }
                         Err(error) => break error,
                     }
-                    latest = Instant::now();
                 }
             }
             Err(error @ object_store::Error::NotFound { .. }) => return Err(miss(error, None)),
@@ -117,7 +113,9 @@ pub(super) async fn from_node(
         };
         if bytes.len() > done {
             continue;
-        } else if !is_about_the_blob || latest.elapsed() > PROMPTLY {
+        } else if heard == Heard::Loss {
+            return Ok(None);
+        } else if heard == Heard::Nothing {
             return Err(miss(error, None));
         } else if most.replace(LITTLE_BYTES) == Some(LITTLE_BYTES) {
             return match wanted.is_out_of_bounds(node, name).await {
@@ -130,10 +128,9 @@ pub(super) async fn from_node(
 
 /// Of a whole blob.
 pub(super) async fn size(objects: &Objects, name: &Key, is_node: bool) -> Result<u64, Miss> {
-    let (began, (found, is_about_the_blob)) =
-        (Instant::now(), link::heard(objects.head(name)).await);
+    let (found, heard) = link::heard(objects.head(name)).await;
     found.map(|blob| blob.size).map_err(|error| match is_node {
-        true => miss(error, (is_about_the_blob && began.elapsed() < PROMPTLY).then_some(0)),
+        true => miss(error, (heard != Heard::Nothing).then_some(0)),
         false => miss_on_disk(error),
     })
 }

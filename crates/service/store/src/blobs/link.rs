@@ -23,7 +23,7 @@ const PIECE_BYTES: usize = 64 << 10;
 
 tokio::task_local! {
     static PROGRESS: Arc<Progress>;
-    static IS_ABOUT_THE_BLOB: Cell<bool>;
+    static HEARD: Cell<Heard>;
 }
 
 /// Counts all that `requests` move as `progress`.
@@ -31,11 +31,20 @@ pub(super) async fn metered<F: Future>(progress: &Arc<Progress>, requests: F) ->
     PROGRESS.scope(progress.clone(), requests).await
 }
 
-/// Also says whether a failure of `request` may be its blob's fault: the endpoint was reached, and
-/// did not say that it is busy, that it gave up waiting, or that it does not know us.
-pub(super) async fn heard<F: Future>(request: F) -> (F::Output, bool) {
-    let both = async { (request.await, IS_ABOUT_THE_BLOB.with(Cell::get)) };
-    IS_ABOUT_THE_BLOB.scope(Cell::new(false), both).await
+/// What a failed request says of its blob.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Heard {
+    /// The endpoint was not reached, is busy, gave up waiting, or does not know us.
+    Nothing,
+    /// The endpoint failed the request itself, so it may be the blob's fault.
+    Failure,
+    /// Our Garage has asked each of its nodes, and none has a sound copy of one of the blob's blocks.
+    Loss,
+}
+
+pub(super) async fn heard<F: Future>(request: F) -> (F::Output, Heard) {
+    let both = async { (request.await, HEARD.with(Cell::get)) };
+    HEARD.scope(Cell::new(Heard::Nothing), both).await
 }
 
 #[derive(Clone, Debug)]
@@ -78,7 +87,7 @@ impl HttpService for Link {
         };
         let request = self.0.request(head.method, head.uri.to_string());
         let response = request.headers(headers).body(body).send().await;
-        let _ = IS_ABOUT_THE_BLOB.try_with(|it| it.set(is_about_the_blob(&response)));
+        let _ = HEARD.try_with(|it| it.set(Heard::of(&response)));
         // Amazon's S3 says 503 to a caller that should slow down, and most others say 429.
         let is_throttled =
             response.as_ref().is_ok_and(|it| matches!(it.status().as_u16(), 429 | 503));
@@ -94,10 +103,16 @@ impl HttpService for Link {
     }
 }
 
-fn is_about_the_blob(response: &reqwest::Result<reqwest::Response>) -> bool {
-    match response {
-        Ok(it) => !matches!(it.status().as_u16(), 300..=399 | 401 | 403 | 408 | 429 | 502..),
-        Err(error) => !(error.is_builder() || error.is_connect() || error.is_timeout()),
+impl Heard {
+    fn of(response: &reqwest::Result<reqwest::Response>) -> Self {
+        match response {
+            Ok(it) if it.headers().contains_key("x-shardproof-lost-block") => Self::Loss,
+            Ok(it) if matches!(it.status().as_u16(), 300..=399 | 401 | 403 | 408 | 429 | 502..) => {
+                Self::Nothing
+            }
+            Err(it) if it.is_builder() || it.is_connect() || it.is_timeout() => Self::Nothing,
+            _ => Self::Failure,
+        }
     }
 }
 

@@ -9,7 +9,6 @@ mod copies;
 mod deleting;
 mod fetching;
 mod folder;
-mod inquest;
 mod length;
 mod link;
 mod parts;
@@ -39,7 +38,6 @@ use crate::{Error, StoreConfig};
 use cache::Cache;
 pub use copies::copy_key;
 use folder::Folder;
-use inquest::Inquests;
 use parts::Held;
 pub use parts::{part_key, split_key};
 use s3::S3;
@@ -63,9 +61,7 @@ pub struct Blobs {
     cache: Option<Arc<Cache>>,
     held: Arc<Held>,
     suspicions: Arc<Suspicions>,
-    inquests: Arc<Inquests>,
     counters: Arc<Counters>,
-    inquest_length: Duration,
     watcher: Option<Arc<dyn Fn() + Send + Sync>>,
     longest: u64,
     is_hasty: bool,
@@ -112,9 +108,7 @@ impl Blobs {
             quorum: Quorum::All,
             held: Arc::new(Held::new()),
             suspicions: Arc::new(Suspicions::new()),
-            inquests: Arc::default(),
             counters: Arc::default(),
-            inquest_length: inquest::BELIEVED_AFTER,
             watcher: None,
             longest: u64::MAX,
             is_hasty: false,
@@ -160,15 +154,15 @@ impl Blobs {
     }
 
     /// The same blobs, for a reader that holds something which others need, and will come back.
-    /// While a blob gives errors and is not yet believed damaged, it is unavailable at once.
+    /// While a blob gives errors and is not yet called unreadable, it is unavailable at once.
     /// Any other reader waits to learn which it is.
     pub fn impatient(&self) -> Self {
         Self { is_impatient: true, ..self.clone() }
     }
 
-    /// The same blobs, for a test that cannot wait for minutes until slow errors count as damage.
-    pub fn with_brief_inquests(&self) -> Self {
-        Self { inquest_length: Duration::ZERO, ..self.clone() }
+    /// The blobs that are [`Error::Unreadable`] just now.
+    pub fn unreadable(&self) -> BTreeSet<String> {
+        self.suspicions.unreadable()
     }
 
     /// Whether the store answers us. It takes one round trip.
@@ -205,7 +199,7 @@ impl Blobs {
             Backend::S3(s3) => s3.any(bytes.len() as u64, |node| write(node, name.clone())).await,
         };
         self.watcher.iter().for_each(|watcher| watcher());
-        self.inquests.close(|part| written.is_ok() && split_key(part).0 == key);
+        written.iter().for_each(|()| self.suspicions.written(key));
         written.map_err(|error| match error {
             Error::NotFound(_) => Error::Unavailable(format!("a write of {key} got a 404")),
             error => error,

@@ -1,11 +1,12 @@
 //! Blobs that should be there, and lately were not or could not be read. All their readers share one wait.
 
+use std::collections::BTreeSet;
 use std::num::NonZero;
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
 use lru::LruCache;
-use shardproof_writes::PACK_INFIX;
+use shardproof_writes::split_key;
 use tokio::time::Instant;
 
 /// A blob is believed absent once every look for so long has missed it.
@@ -13,10 +14,10 @@ const BELIEVED_AFTER: Duration = Duration::from_secs(2);
 const FIRST_PAUSE: Duration = Duration::from_millis(100);
 /// Two misses that are further apart may be two passing faults.
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(10);
-/// A blob is believed damaged once so many looks, for so long, were all cut at one point.
-const CUTS_BELIEVED: (u32, Duration) = (5, Duration::from_secs(20));
-/// An endpoint that ends a read may drop what it had yet to send, so the point is not exact.
-pub(super) const SAME_POINT_BYTES: u64 = 1 << 20;
+/// A blob is called unreadable once so many looks, for so long, were all cut.
+const UNREADABLE_AFTER: (u32, Duration) = (3, Duration::from_secs(20));
+/// It is named for so long after the latest of those, since the next may be slow to fail.
+const NAMED_FOR: Duration = Duration::from_secs(60);
 const CONTROL_KEPT: Duration = Duration::from_secs(2);
 const KEPT: NonZero<usize> = NonZero::new(4096).unwrap();
 
@@ -30,25 +31,24 @@ struct Lately {
     /// The first and the latest miss of each.
     absent: LruCache<String, (Instant, Instant)>,
     cut: LruCache<String, Cuts>,
-    /// The folder of each witness with a part that is believed damaged, and the latest look at one.
-    witnesses: LruCache<String, Instant>,
 }
 
 #[derive(Clone, Copy)]
 struct Cuts {
-    at: u64,
     count: u32,
     first: Instant,
     latest: Instant,
 }
 
+impl Cuts {
+    fn have_lasted(&self) -> bool {
+        self.count >= UNREADABLE_AFTER.0 && self.latest - self.first >= UNREADABLE_AFTER.1
+    }
+}
+
 impl Suspicions {
     pub(super) fn new() -> Self {
-        let lately = Mutex::new(Lately {
-            absent: LruCache::new(KEPT),
-            cut: LruCache::new(KEPT),
-            witnesses: LruCache::new(KEPT),
-        });
+        let lately = Mutex::new(Lately { absent: LruCache::new(KEPT), cut: LruCache::new(KEPT) });
         Self { lately, control: Default::default() }
     }
 
@@ -71,29 +71,29 @@ impl Suspicions {
         Some((now - first).max(FIRST_PAUSE).min(BELIEVED_AFTER.checked_sub(now - first)?))
     }
 
-    /// Notes that a look which `began` then was cut `at` that byte, while other blobs were served.
-    /// Returns for how many looks in a row that has been so, or `None` once it is believed.
-    pub(super) fn cut(&self, part: &str, at: u64, began: Instant) -> Option<u32> {
-        let (Lately { cut: all, witnesses, .. }, now) = (&mut *self.lately(), Instant::now());
-        let goes_on = |earlier: &Cuts| {
-            earlier.at.abs_diff(at) <= SAME_POINT_BYTES && began < earlier.latest + FORGOTTEN_AFTER
-        };
-        let fresh = Cuts { at, count: 0, first: now, latest: now };
-        let earlier = all.get(part).copied().filter(goes_on).unwrap_or(fresh);
-        let count = earlier.count.saturating_add(1);
-        all.put(part.into(), Cuts { count, latest: now, ..earlier });
-        // An audit reads a witness chunk by chunk, and must not wait anew for each.
-        let witness = part.split_once(PACK_INFIX).map(|(folder, _)| folder);
-        let found = witness.and_then(|folder| witnesses.get(folder));
-        let is_believed = found.is_some_and(|&at| began < at + FORGOTTEN_AFTER)
-            || count >= CUTS_BELIEVED.0 && now - earlier.first >= CUTS_BELIEVED.1;
-        if let Some(folder) = witness.filter(|_| is_believed) {
-            witnesses.put(folder.into(), now);
-        }
-        (!is_believed).then_some(count)
+    /// Notes that a look which `began` then was cut. Returns whether the part is now unreadable.
+    pub(super) fn cut(&self, part: &str, began: Instant) -> bool {
+        let (all, now) = (&mut self.lately().cut, Instant::now());
+        let earlier = all.get(part).copied().filter(|it| began < it.latest + FORGOTTEN_AFTER);
+        let earlier = earlier.unwrap_or(Cuts { count: 0, first: now, latest: now });
+        let cuts = Cuts { count: earlier.count.saturating_add(1), latest: now, ..earlier };
+        all.put(part.into(), cuts);
+        cuts.have_lasted()
     }
 
-    /// A look at it was not cut, or all blobs were.
+    pub(super) fn unreadable(&self) -> BTreeSet<String> {
+        let all = &self.lately().cut;
+        let recent = all.iter().take_while(|(_, cuts)| cuts.latest.elapsed() < NAMED_FOR);
+        recent.filter(|it| it.1.have_lasted()).map(|(part, _)| split_key(part).0.into()).collect()
+    }
+
+    pub(super) fn written(&self, key: &str) {
+        let all = &mut self.lately().cut;
+        let parts = all.iter().map(|(part, _)| part).filter(|part| split_key(part).0 == key);
+        Vec::from_iter(parts.cloned()).iter().for_each(|part| _ = all.pop(part));
+    }
+
+    /// A look at it was not cut.
     pub(super) fn acquit(&self, part: &str) {
         self.lately().cut.pop(part);
     }
@@ -115,18 +115,17 @@ mod tests {
     use super::*;
 
     #[tokio::test(start_paused = true)]
-    async fn the_packs_of_one_witness_share_one_wait() {
-        let suspicions = Suspicions::new();
-        let is_believed = |part| suspicions.cut(part, 0, Instant::now()).is_none();
-        let start = Instant::now();
-        assert!(!is_believed("one/pack-b"));
-        while !is_believed("one/pack-a") {
+    async fn a_blob_is_unreadable_for_its_own_errors_and_until_it_is_read_or_written() {
+        let (suspicions, parts) = (Suspicions::new(), ["one/pack-a@0-9", "one/pack-b@0-9"]);
+        while parts.map(|part| suspicions.cut(part, Instant::now())) != [true; 2] {
+            assert!(suspicions.unreadable().is_empty());
             tokio::time::sleep(Duration::from_secs(1)).await;
         }
-        assert!(start.elapsed() >= CUTS_BELIEVED.1 && is_believed("one/pack-c"));
-        assert!(!is_believed("one/spare-a") && !is_believed("other/pack-a"));
-        tokio::time::sleep(FORGOTTEN_AFTER).await;
-        assert!(!is_believed("one/pack-d"));
+        assert!(!suspicions.cut("one/pack-c", Instant::now()));
+        assert!(suspicions.unreadable().iter().eq(["one/pack-a", "one/pack-b"]));
+        suspicions.clear("one/pack-a", parts[0]);
+        suspicions.written("one/pack-b");
+        assert!(suspicions.unreadable().is_empty());
     }
 
     #[tokio::test(start_paused = true)]

@@ -69,3 +69,26 @@ async fn a_page_of_format_7_keeps_everybody_out_until_one_leader_has_read_it() {
     spoil_the_page(&site);
     site.lead(async |leader| assert_eq!(knock(&leader, honest).await, Ok(()))).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_page_that_is_lost_lifts_no_ban_and_is_read_when_it_comes_back() {
+    let (site, mut copies) = (with_an_archived_page().await, Vec::new());
+    let blobs = site.bucket.contents();
+    for folder in ["archive", "archive/copy"] {
+        let name = format!("{folder}/{}", key::verdict_page(0));
+        copies.push((blobs.get_if(&name, |_| true).await.unwrap(), name.clone()));
+        blobs.put(&name, "damaged".into()).await.unwrap();
+    }
+    site.lead(async |leader| {
+        assert_eq!(knock(&leader, identity(0).address()).await, Err(Unavailable));
+        assert_eq!(knock(&leader, identity(HONEST).address()).await, Ok(()));
+        for (bytes, name) in &copies {
+            blobs.put(name, bytes.clone()).await.unwrap();
+        }
+        sleep(Duration::from_secs(30)).await;
+        assert_eq!(knock(&leader, identity(0).address()).await, Err(Forbidden));
+        assert_eq!(leader.verdicts(0, 1000).await.unwrap().len() as u64, HONEST);
+        assert_eq!(leader.overview().await.unwrap().unreadable_records, 0);
+    })
+    .await;
+}

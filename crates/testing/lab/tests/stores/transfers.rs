@@ -89,7 +89,8 @@ fn files(path: &Path) -> Vec<PathBuf> {
 
 #[track_caller]
 fn assert_unavailable(read: Result<Bytes, Error>) {
-    assert!(matches!(read, Err(Error::Unavailable(_))), "{:?}", read.map(|bytes| bytes.len()));
+    let may_pass = matches!(read, Err(Error::Unavailable(_) | Error::Unreadable(_)));
+    assert!(may_pass, "{:?}", read.map(|bytes| bytes.len()));
 }
 
 /// The second would land after a delete, and bring the blob back.
@@ -182,7 +183,6 @@ async fn a_bad_block_is_damage_and_writing_the_blob_again_mends_it() {
     let case = async |(key, length, bad): (&str, usize, usize)| {
         let (bytes, blobs) = (site.put(key, length).await, site.through_both().await);
         site.spoil_block(&bytes[bad..]);
-        assert_unavailable(blobs.impatient().get(key, hash(&bytes)).await);
         for blobs in [blobs.clone(), blobs.impatient()] {
             assert_eq!(blobs.get(key, hash(&bytes)).await.err(), Some(Error::Damaged(key.into())));
         }
@@ -193,7 +193,7 @@ async fn a_bad_block_is_damage_and_writing_the_blob_again_mends_it() {
 }
 
 #[tokio::test]
-async fn so_is_a_file_that_gives_errors() {
+async fn a_file_that_gives_errors_is_unreadable_until_it_is_written_again() {
     let dir = Scratch::new();
     let (blobs, bytes) = (Blobs::in_folder(dir.path().into()).unwrap(), contents("blob", MIDDLING));
     for key in ["blob", "other"] {
@@ -201,7 +201,7 @@ async fn so_is_a_file_that_gives_errors() {
     }
     make_unreadable(&dir.path().join("blob")).unwrap();
     let (read, size) = tokio::join!(blobs.get("blob", hash(&bytes)), blobs.size("blob"));
-    assert_eq!([read.err(), size.err()], [(); 2].map(|()| Some(Error::Damaged("blob".into()))));
+    assert_eq!([read.err(), size.err()], [(); 2].map(|()| Some(Error::Unreadable("blob".into()))));
     blobs.ensure("blob", bytes.clone()).await.unwrap();
     assert!(blobs.get("blob", hash(&bytes)).await.unwrap() == bytes);
 }
@@ -225,7 +225,7 @@ fn mostly_failing_and_sometimes_busy() -> Meddling {
     Meddling::Answer(if REQUESTS.fetch_add(1, Relaxed).is_multiple_of(5) { 503 } else { 500 })
 }
 
-/// Each lasts longer than it takes to believe in damage.
+/// Each lasts longer than it takes to call a blob unreadable.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_store_that_is_busy_or_failing_or_partly_absent_has_no_damage() {
     let case = async |(words, how, has_absent_node): (_, fn() -> Meddling, bool)| {
@@ -251,7 +251,7 @@ async fn a_store_that_is_busy_or_failing_or_partly_absent_has_no_damage() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn an_error_of_one_blob_is_damage_only_if_it_lasts() {
+async fn a_blob_is_unreadable_only_if_its_errors_last_and_only_while_they_do() {
     let site = Site::start().await;
     let (passing, lasting) =
         (site.put("passing", MIDDLING).await, site.put("lasting", MIDDLING).await);
@@ -266,14 +266,21 @@ async fn an_error_of_one_blob_is_damage_only_if_it_lasts() {
         site.blobs.get("lasting", hash(&lasting))
     );
     assert!(of_passing.unwrap() == passing);
-    assert_eq!(of_lasting.err(), Some(Error::Damaged("lasting".into())));
+    assert_eq!(of_lasting.err(), Some(Error::Unreadable("lasting".into())));
+    assert!(site.blobs.unreadable().iter().eq(["lasting"]));
+    site.proxies[0].meddle(|_| None);
+    assert!(site.blobs.get("lasting", hash(&lasting)).await.unwrap() == lasting);
+    assert!(site.blobs.unreadable().is_empty());
 }
 
-/// Reads as a job's task does, until the blob is called damaged.
-async fn assert_found_damaged(blobs: &Blobs, bytes: &[u8]) {
-    let (blobs, began) = (blobs.impatient().with_brief_inquests(), Instant::now());
-    while !blobs.get("blob", hash(bytes)).await.map(drop).unwrap_err().is_loss() {
-        assert!(began.elapsed() < Duration::from_secs(240), "it still passes for an outage");
+/// Reads as a job's task does, until the blob is said to need mending.
+async fn finding(blobs: &Blobs, bytes: &[u8]) -> Error {
+    let (blobs, began) = (blobs.impatient(), Instant::now());
+    loop {
+        match blobs.get("blob", hash(bytes)).await.map(drop).unwrap_err() {
+            finding if finding.needs_mending() => return finding,
+            _ => assert!(began.elapsed() < Duration::from_secs(240), "it passes for an outage"),
+        }
         tokio::time::sleep(Duration::from_millis(100)).await;
     }
 }
@@ -284,29 +291,24 @@ async fn a_blob_is_damaged_even_if_every_large_one_is() {
     let bytes = site.put("blob", MIDDLING).await;
     site.put("small", 10).await;
     [&bytes, &contents("other", MIDDLING)].into_iter().for_each(|it| site.spoil_block(&it[100..]));
-    assert_found_damaged(&site.blobs, &bytes).await;
+    assert_eq!(finding(&site.blobs, &bytes).await, Error::Damaged("blob".into()));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known issue")]
-async fn or_if_each_read_of_it_is_slow_to_fail() {
+async fn a_blob_is_unreadable_even_if_each_read_of_it_is_slow_to_fail() {
     let site = Site::start().await;
     let bytes = site.put("blob", MIDDLING).await;
     site.meddle("GET /shardproof/blob", || Meddling::GiveUp(Duration::from_secs(5)));
-    let (blobs, mut errors) = (site.blobs.with_brief_inquests(), Vec::new());
-    for _longer_than_belief_takes in 0..2 {
-        errors.push(blobs.get("blob", hash(&bytes)).await.map(drop).unwrap_err());
-    }
-    assert!(errors.iter().any(Error::is_loss), "known issue: {errors:?}");
+    assert_eq!(finding(&site.blobs, &bytes).await, Error::Unreadable("blob".into()));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn but_not_if_it_is_only_slow_or_new_blobs_fail_too() {
+async fn a_blob_is_not_lost_if_it_is_only_slow_or_new_blobs_fail_too() {
     let case = async |(words, how): (_, fn() -> Meddling)| {
         let site = Site::start().await;
-        let (bytes, blobs) = (site.put("blob", MIDDLING).await, site.blobs.with_brief_inquests());
+        let (bytes, blobs) = (site.put("blob", MIDDLING).await, &site.blobs);
         site.meddle(words, how);
-        for _longer_than_an_inquest in 0..2 {
+        for _until_it_may_be_unreadable in 0..2 {
             assert!(!blobs.get("blob", hash(&bytes)).await.is_err_and(|it| it.is_loss()));
         }
     };

@@ -1,0 +1,89 @@
+//! Errors prove no loss, so a job whose blob keeps giving them stays live. Its status names the blob.
+//! If that is part of its witness, the same submission is taken again, and its slices mend the job's own.
+
+use std::collections::BTreeMap;
+
+use shardproof_circuit::Digest;
+use shardproof_protocol::{Id, api::JobStatus};
+use shardproof_store::Blobs;
+
+use super::{Leader, Result, unavailable};
+use crate::keys::{self, SliceRef};
+use crate::records::{Manifest, Statement, Stored};
+use crate::spec::JobInputs;
+use crate::storing::StoredValue;
+
+impl Leader {
+    /// The batch's inputs and those of its blobs that are unreadable, if it is live and there are any.
+    async fn unreadable(
+        &self,
+        tenant: &str,
+        batch: u64,
+    ) -> Result<Option<(JobInputs, Vec<String>)>> {
+        let all = self.shop.blobs.unreadable();
+        if all.is_empty() {
+            return Ok(None);
+        }
+        let inputs = self.peek_ledger(tenant, move |l, t| Ok(l.inputs_of(t, batch))).await?;
+        let own = all.into_iter().filter(|blob| inputs.as_ref().is_some_and(|it| it.has(blob)));
+        let own = Some(Vec::from_iter(own)).filter(|own| !own.is_empty());
+        Ok(inputs.zip(own))
+    }
+
+    pub(crate) async fn naming_unreadable(&self, mut job: JobStatus) -> Result<JobStatus> {
+        let found = self.unreadable(&job.tenant, job.batch).await?;
+        job.unreadable = found.and_then(|(_, blobs)| blobs.into_iter().next());
+        job.expected_at.take_if(|_| job.unreadable.is_some());
+        Ok(job)
+    }
+
+    /// The inputs of this batch, if it has this statement and its witness is unreadable.
+    pub(super) async fn witness_to_mend(
+        &self,
+        tenant: &str,
+        batch: u64,
+        statement: Statement,
+    ) -> Result<Option<JobInputs>> {
+        let found = self.unreadable(tenant, batch).await?.filter(|(inputs, blobs)| {
+            inputs.statement == statement && blobs.iter().any(|it| inputs.has_in_witness(it))
+        });
+        Ok(found.map(|(inputs, _)| inputs))
+    }
+
+    /// Writes a job's witness again, from the slices that were `sent` to another upload.
+    pub(super) async fn mend_witness(
+        &self,
+        job: &JobInputs,
+        from: Id,
+        sent: &Manifest,
+    ) -> Result<()> {
+        let (blobs, folder) = (&self.shop.blobs, keys::upload(job.upload));
+        if Stored::name(&folder, sent).0 == job.manifest {
+            Stored::save(blobs, &folder, sent).await.map_err(unavailable)?;
+        }
+        let own: Manifest = job.manifest.load(blobs).await.map_err(unavailable)?;
+        // Another witness of a live job's statement changes nothing, as at any other time.
+        if !own.slices.iter().map(|it| it.digest).eq(sent.slices.iter().map(|it| it.digest)) {
+            return Ok(());
+        }
+        let mut packs = BTreeMap::<Digest, Vec<_>>::new();
+        for (own, sent) in own.slices.into_iter().zip(&sent.slices) {
+            packs.entry(own.pack).or_default().push((own, keys::slice(from, sent)));
+        }
+        for (pack, slices) in packs {
+            repack(blobs, &keys::pack(job.upload, pack), slices).await.map_err(unavailable)?;
+        }
+        Ok(())
+    }
+}
+
+/// Each slice comes with the key under which its bytes are now.
+async fn repack(blobs: &Blobs, key: &str, slices: Vec<(SliceRef, String)>) -> anyhow::Result<()> {
+    let mut pack = Vec::new();
+    for (SliceRef { digest, offset, .. }, source) in slices {
+        let (slice, start) = (blobs.get(&source, digest).await?, offset as usize);
+        pack.resize(pack.len().max(start + slice.len()), 0);
+        pack[start..][..slice.len()].copy_from_slice(&slice);
+    }
+    Ok(blobs.put(key, pack.into()).await?)
+}
