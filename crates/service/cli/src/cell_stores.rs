@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail, ensure};
 use futures::future::try_join_all;
 use shardproof_coordinator::backup;
 use shardproof_coordinator::cells::{Site, StoreSite, seen_marks_file};
@@ -46,8 +46,42 @@ impl CellStores {
         self.open(0, &self.site.seen_marks)
     }
 
+    /// Fails if the backup is none, or is another service's. Stores that are empty cannot tell that
+    /// themselves. `cell` is the first that is to be restored.
+    pub async fn check_backup(&self, cell: u32, is_rehearsal: bool) -> Result<()> {
+        let Cell { stores, seen, backup: Some(from), .. } = self.first()? else { return Ok(()) };
+        let theirs = match backup::owner(&from).await {
+            Err(_) if cell > 0 && self.backup_of(cell)?.is_some() => None,
+            owner => owner?,
+        };
+        let Some(theirs) = theirs else { return Ok(()) };
+        // Another cell must be restorable while cell 0's stores are away.
+        if cell > 0
+            && let Ok(Some(ours)) = self.site.owner(0).await
+        {
+            ensure!(
+                ours == theirs,
+                "the backup is of deployment {theirs}, but the service at {} is {ours}; give the \
+                 whole folder of one of its own backups",
+                stores.bucket_address()
+            );
+        } else if let Some(ours) = seen.other_than(theirs).filter(|_| !is_rehearsal) {
+            bail!(
+                "the backup is of deployment {theirs}, but the coordinator here has served {ours}; \
+                 give one of its own backups. If this machine is to serve the backup's \
+                 deployment instead, move {} away",
+                self.site.seen_marks.display()
+            );
+        }
+        Ok(())
+    }
+
+    pub fn has_backup(&self) -> bool {
+        self.backup.is_some()
+    }
+
     /// The cells that cell 0 has `listed`, and any further ones. Its records may be older than those.
-    pub async fn others(&self, listed: &[Id]) -> Result<Vec<Cell>> {
+    async fn others(&self, listed: &[Id]) -> Result<Vec<Cell>> {
         let mut cells = Vec::new();
         for number in 1..MAX_CELLS {
             let id = match listed.get(cells.len()) {
@@ -60,7 +94,7 @@ impl CellStores {
         Ok(cells)
     }
 
-    /// The same for a restore, where a cell with stores of its own may have outlasted those before it.
+    /// The same, where a cell with stores of its own may have outlasted those before it.
     /// Those get the zero id.
     pub async fn survivors(&self, mut listed: Vec<Id>) -> Result<Vec<Cell>> {
         let unlisted = listed.len() as u32 + 1..MAX_CELLS;

@@ -16,10 +16,13 @@ use shardproof_protocol::{Id, api::VerdictSummary};
 use shardproof_prover::CutKey;
 use shardproof_store::{Archive, Blobs, Deployment, Error, FORMAT, Worth, part_key};
 
+use crate::core::Keep;
 use crate::evidence;
 use crate::keys::{self, SliceRef};
 use crate::opening::worth;
-use crate::records::{JobRecord, Manifest, Records, Stored, Verdicts, decode, encode, key};
+use crate::records::{
+    Cause, JobRecord, Manifest, Records, Stage, Stored, Verdicts, decode, encode, key,
+};
 use crate::sources;
 
 const AT_ONCE: usize = 16;
@@ -39,6 +42,9 @@ pub struct Copied {
     pub lacking: BTreeSet<String>,
     /// The same for those that the service can do without, such as the witness of a failed job.
     pub spared: BTreeSet<String>,
+    /// Those of the spared that a retry, a span or a trial would read. A restore counts them as lost.
+    #[serde(skip)]
+    pub witnesses: BTreeSet<String>,
     /// The same for those whose loss was accepted in an earlier restore.
     pub given_up: BTreeSet<String>,
     /// Whether a coordinator has seen later marks than the records have.
@@ -47,7 +53,10 @@ pub struct Copied {
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Need {
+    /// It can be made again, or may have been collected.
     Wanted,
+    /// No live job needs it, but it cannot be made again.
+    Witness,
     Required,
 }
 
@@ -64,6 +73,8 @@ pub struct Copier {
     deployment: Deployment,
     format: u8,
     copied: Mutex<Copied>,
+    /// Those that gave errors. They may be sound, so a copy without them is never whole.
+    unreadable: Mutex<BTreeSet<String>>,
 }
 
 impl Copier {
@@ -74,8 +85,8 @@ impl Copier {
         for blobs in from.iter().chain([&to]) {
             accepted.extend(given_up(blobs).await?);
         }
-        let (unarchived, copied) = <_>::default();
-        Ok(Self { from, to, present, accepted, unarchived, deployment, format: FORMAT, copied })
+        let ((unarchived, copied, unreadable), format) = (<_>::default(), FORMAT);
+        Ok(Self { from, to, present, accepted, unarchived, deployment, format, copied, unreadable })
     }
 
     /// A backup of an earlier format is the way back to the version that wrote it.
@@ -103,19 +114,32 @@ impl Copier {
     /// What is collected once its job has ended.
     pub async fn witnesses_and_journals(&self, records: &Records) -> Result<()> {
         let mut uploads = BTreeMap::new();
-        for journal in records.proving.journals.values() {
+        for (run, journal) in &records.proving.journals {
             let inputs = &journal.record.inputs;
-            uploads.insert(inputs.upload, (&inputs.manifest, Need::Wanted));
+            let (_, need) =
+                uploads.entry(inputs.upload).or_insert((&inputs.manifest, Need::Wanted));
+            let awaits_audit = match journal.record.is_proved() {
+                true => journal.heads().attempt() > 1,
+                false => !journal.entries.is_empty(),
+            };
+            if awaits_audit && !records.proving.unsolved.contains(run) {
+                *need = Need::Witness;
+            }
             let bodies = journal.entries.iter().flatten().map(|it| &it.body);
             each(bodies, async |body| Ok(self.stored(body, Need::Wanted).await.map(drop)?)).await?;
         }
         // Without these, a batch is a span by itself.
         for kept in records.ledger.tenants.values().flat_map(|tenant| tenant.kept.values()) {
-            uploads.insert(kept.upload, (&kept.manifest, Need::Wanted));
+            uploads.insert(kept.upload, (&kept.manifest, Need::Witness));
         }
         for job in records.ledger.tenants.values().flat_map(|tenant| tenant.jobs.values()) {
             let Some(witness) = &job.witness else { continue };
-            let need = if job.run().is_some() { Need::Required } else { Need::Wanted };
+            let need = match &job.stage {
+                Stage::Live { .. } => Need::Required,
+                // Its tenant has been told to send it again.
+                Stage::Failed(why) if why.cause == Cause::WitnessLost => Need::Wanted,
+                _ => Need::Witness,
+            };
             uploads.extend(witness.manifest.as_ref().map(|it| (witness.upload, (it, need))));
         }
         // A doubted reply can outlast its run, and needs only the slices of its chunk.
@@ -135,7 +159,20 @@ impl Copier {
         for it in records.ledger.tenants.values().flat_map(|tenant| tenant.calculators.values()) {
             self.blob(&it.blobs(), u64::MAX, Need::Required, hashes_to(it.digest)).await?;
         }
-        Ok(())
+        self.spares(&Keep::of_jobs(records)).await
+    }
+
+    /// No record names a spare, which may be the only copy of a suspect's slices. It is in a folder that
+    /// the collector keeps, and is checked when a trial reads it.
+    async fn spares(&self, keep: &Keep) -> Result<()> {
+        let Some(from) = &self.from else { return Ok(()) };
+        let mut spares = from.list(keys::UPLOADS).await?;
+        let folders = BTreeSet::from_iter(keep.uploads.iter().copied().map(keys::upload));
+        spares.retain(|it| it.split_once("/spare-").is_some_and(|(of, _)| folders.contains(of)));
+        each(spares, async |name| {
+            Ok(self.blob(&[name], u64::MAX, Need::Wanted, |_| true).await.map(drop)?)
+        })
+        .await
     }
 
     async fn slices(&self, upload: Id, slices: Vec<SliceRef>, need: Need) -> Result<()> {
@@ -150,11 +187,15 @@ impl Copier {
         let circuits = tenants.values().flat_map(|tenant| {
             tenant.circuits.iter().map(|(&id, cut)| (id, cut.key, tenant.retired.contains_key(&id)))
         });
+        // The leader too keeps a retired circuit's keys for as long as one of these names them.
+        let of_runs = records.proving.journals.values().map(|it| it.record.inputs.cut);
+        let on_trial: BTreeSet<_> =
+            of_runs.chain(records.proving.doubts.values().map(|it| it.cut)).collect();
         let mut done = BTreeSet::new();
         for (circuit, cut, is_retired) in BTreeSet::from_iter(circuits) {
             let names = [keys::key(cut), keys::cut_key_copy(cut)];
             let key = self.blob(&names, u64::MAX, Need::Required, hashes_to(cut)).await?;
-            if let Some(key) = key.filter(|_| !is_retired) {
+            if let Some(key) = key.filter(|_| !is_retired || on_trial.contains(&cut)) {
                 self.proving_keys(circuit, cut, &key, &mut done).await?;
             }
         }
@@ -204,8 +245,11 @@ impl Copier {
     pub fn finish(self) -> Copied {
         let (accepted, mut copied) =
             (self.accepted, self.copied.into_inner().expect("no holder panics"));
-        copied.given_up = &copied.lacking & &accepted;
-        copied.lacking = &copied.lacking - &accepted;
+        let accepted = &accepted | &copied.given_up;
+        copied.given_up = &(&copied.lacking | &copied.witnesses) & &accepted;
+        for names in [&mut copied.lacking, &mut copied.witnesses, &mut copied.spared] {
+            *names = &*names - &copied.given_up;
+        }
         copied
     }
 
@@ -222,13 +266,20 @@ impl Copier {
             self.put(&keys::cut(cut), "key".into()).await?;
         }
         let mut inputs: Vec<_> = key.chunks.iter().flat_map(|chunk| chunk.keys()).collect();
+        let sources = sources::blobs(id, sources::rows(&key.verifying.relation, key.gates));
+        let sources = Vec::from_iter(sources);
+        // A restore that gave up the cut key could not name these. A leader has had it in its cache.
+        if self.accepted.contains(&keys::key(cut)) {
+            let shards = inputs.iter().map(|(input, _)| keys::key(input.digest));
+            self.copied().given_up.extend(shards.chain(sources.clone()));
+        }
         inputs.retain(|(input, _)| done.insert(input.digest));
         each(inputs, async |(input, bytes)| {
             let (names, is_sound) = ([keys::key(input.digest)], hashes_to(input.digest));
             Ok(self.blob(&names, bytes, Need::Required, is_sound).await.map(drop)?)
         })
         .await?;
-        each(sources::blobs(id, sources::rows(&key.verifying.relation, key.gates)), async |name| {
+        each(sources, async |name| {
             let is_sound = |bytes: &Bytes| sources::unseal(&name, bytes).is_some();
             let names = [name.clone()];
             Ok(self.blob(&names, u64::MAX, Need::Required, is_sound).await.map(drop)?)
@@ -273,10 +324,11 @@ impl Copier {
         let (name, copy) = (format!("archive/{record}"), format!("archive/copy/{record}"));
         let (mut ours, mut theirs) = (None, None);
         if self.present.contains(&name) || self.present.contains(&copy) {
-            ours = unless_lost(archive(&self.to).get(record).await)?;
+            ours = self.unless_lost(&name, archive(&self.to).get(record).await)?;
         }
         if let Some(from) = &self.from {
-            theirs = unless_lost(archive(&self.reader(from, &name)).get(record).await)?;
+            theirs =
+                self.unless_lost(&name, archive(&self.reader(from, &name)).get(record).await)?;
         }
         if ours.is_none() && theirs.is_none() {
             theirs = self.unarchived.get(record).cloned();
@@ -396,12 +448,23 @@ impl Copier {
         if std::ptr::eq(blobs, &self.to) && !self.present.contains(whole(name)) {
             return Ok(None);
         }
-        unless_lost(self.reader(blobs, name).at_most(longest).get_if(name, is_sound).await)
+        let read = self.reader(blobs, name).at_most(longest).get_if(name, is_sound).await;
+        self.unless_lost(first_copy(name), read)
+    }
+
+    fn unless_lost<T>(&self, name: &str, read: Result<T, Error>) -> Result<Option<T>, Error> {
+        if matches!(read, Err(Error::Unreadable(_))) {
+            self.unreadable.lock().expect("no holder panics").insert(name.into());
+        }
+        match read {
+            Err(error) if error.needs_mending() => Ok(None),
+            read => read.map(Some),
+        }
     }
 
     /// The absence of what was given up is believed at once.
     fn reader(&self, blobs: &Blobs, name: &str) -> Blobs {
-        let is_given_up = self.accepted.contains(whole(name).trim_end_matches(".copy"));
+        let is_given_up = self.accepted.contains(first_copy(name));
         if is_given_up { blobs.hasty() } else { blobs.clone() }
     }
 
@@ -417,10 +480,14 @@ impl Copier {
     }
 
     fn lacks(&self, name: &str, need: Need) {
-        match need {
-            Need::Required => self.copied().lacking.insert(name.into()),
-            Need::Wanted => self.copied().spared.insert(name.into()),
-        };
+        let is_unreadable = self.unreadable.lock().expect("no holder panics").contains(name);
+        let mut copied = self.copied();
+        if need == Need::Required || need == Need::Witness && is_unreadable {
+            copied.lacking.insert(name.into());
+        } else {
+            copied.spared.insert(name.into());
+            copied.witnesses.extend((need == Need::Witness).then(|| name.into()));
+        }
     }
 
     fn copied(&self) -> MutexGuard<'_, Copied> {
@@ -466,11 +533,8 @@ fn whole(name: &str) -> &str {
     shardproof_store::split_key(name).0
 }
 
-fn unless_lost<T>(read: Result<T, Error>) -> Result<Option<T>, Error> {
-    match read {
-        Err(loss) if loss.is_loss() => Ok(None),
-        read => read.map(Some),
-    }
+fn first_copy(name: &str) -> &str {
+    whole(name).trim_end_matches(".copy")
 }
 
 #[cfg(test)]
@@ -481,11 +545,13 @@ mod tests {
     use crate::records::DoubtRecord;
 
     #[tokio::test]
-    async fn a_slice_that_only_a_doubted_reply_names_is_copied() {
+    async fn a_slice_that_only_a_doubted_reply_names_is_copied_and_so_is_its_spare() {
         let (from, to, upload) = (Blobs::in_memory(), Blobs::in_memory(), Id([1; 16]));
         let (digest, pack) = (Digest::of(b"cd"), Digest::of(b"abcdef"));
         let slice = SliceRef { digest, bytes: 2, pack, offset: 2 };
         from.put(&keys::pack(upload, pack), "abcdef".into()).await.unwrap();
+        let spare = format!("{}/spare-{digest}", keys::upload(upload));
+        from.put(&spare, "cd".into()).await.unwrap();
         let doubt = DoubtRecord {
             job: JobName { tenant: "north".into(), batch: 0, run: upload },
             cut: Digest::default(),
@@ -500,5 +566,6 @@ mod tests {
         let copier = Copier::new(Some(from), to.clone(), Deployment::default()).await.unwrap();
         copier.witnesses_and_journals(&records).await.unwrap();
         assert_eq!(to.get(&keys::slice(upload, &slice), digest).await.unwrap(), "cd");
+        assert_eq!(to.get(&spare, digest).await.unwrap(), "cd");
     }
 }

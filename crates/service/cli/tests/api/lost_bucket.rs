@@ -1,0 +1,99 @@
+//! What `backup`, `restore` and the service say once the bucket has been lost.
+
+use std::fs;
+
+use serde_json::Value;
+use shardproof_coordinator::{keys, records::key};
+use shardproof_lab::cluster::Role;
+use shardproof_lab::damage::Meddling;
+use shardproof_protocol::api::ErrorCode;
+use shardproof_store::StoreConfig;
+
+use crate::lone::{OnS3, run_on};
+use crate::service::{SMALL, Service, Shape, code, eventually};
+
+const NO_WORKERS: Shape = Shape { workers: 0, ..SMALL };
+
+/// The last word of `command` is a folder of the service's.
+async fn run(service: &Service, stores: &StoreConfig, status: i32, command: &str) -> Value {
+    let (words, folder) = command.rsplit_once(' ').unwrap();
+    let folder = service.folder.path(folder);
+    let words = Vec::from_iter(words.split(' ').chain([folder.to_str().unwrap(), "--json"]));
+    let output = run_on(stores, &words).await;
+    assert_eq!(output.status.code(), Some(status), "{output:?}");
+    serde_json::from_slice(&output.stdout).unwrap()
+}
+
+fn lose_the_bucket(service: &Service) {
+    service.cluster.coordinators[0].process.kill();
+    fs::remove_dir_all(service.blob("")).unwrap();
+}
+
+#[tokio::test]
+async fn a_restore_lists_the_witness_of_a_failed_job_that_only_a_later_backup_has() {
+    let service = &Service::start(NO_WORKERS).await;
+    let stores = &service.stores();
+    run(service, stores, 0, "backup --out earlier").await;
+    service.submit(0, 0).await.unwrap();
+    service.alice.cancel(0).await.unwrap();
+    run(service, stores, 0, "backup --out later").await;
+    lose_the_bucket(service);
+
+    let lacking = &run(service, stores, 1, "restore --replace --from earlier").await["lacking"];
+    assert!(lacking[0].as_str().unwrap().starts_with(keys::UPLOADS), "{lacking}");
+    run(service, stores, 0, "restore --replace --from later").await;
+    service.cluster.coordinators[0].process.restart().unwrap();
+    service.cluster.fleet.add(vec![Role::Worker]).unwrap();
+    service.alice.retry(0).await.unwrap();
+    service.proved(0, 0).await;
+}
+
+#[tokio::test]
+async fn what_a_restore_gave_up_fails_no_backup_and_keeps_no_caller_waiting() {
+    let service = &Service::start(Shape { flags: "--recent-batches 1", ..SMALL }).await;
+    let stores = &service.stores();
+    run(service, stores, 0, "backup --out backup").await;
+    service.submit(0, 0).await.unwrap();
+    service.proved(0, 0).await;
+    for batch in 1..3 {
+        service.alice.skip(batch).await.unwrap();
+        service.await_archive(&key::job("alice", batch - 1)).await;
+    }
+    let file = service.folder.path("circuit");
+    let recut = service.alice.register(&file, Some(32), |_| {}).await.unwrap();
+    let cut_key = service.blob(&keys::key(recut.cut_key));
+    let cached = fs::read(&cut_key).unwrap();
+    lose_the_bucket(service);
+    run(service, stores, 0, "restore --replace --accept-loss --from backup").await;
+
+    // As a leader on S3 does from its cache.
+    fs::write(cut_key, cached).unwrap();
+    service.cluster.coordinators[0].process.restart().unwrap();
+    service.alice.skip(3).await.unwrap();
+    for day in ["monday", "tuesday"] {
+        run(service, stores, 0, &format!("backup --out {day}")).await;
+    }
+    assert_eq!(code(service.impatient("alice").proof(0).await), ErrorCode::Conflict);
+    assert!(service.get("alice", "/v1/proofs?from=0").await.text().contains("Go on from batch"));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_backup_has_a_retired_circuits_keys_while_a_run_awaits_its_audit() {
+    let site = OnS3::start(NO_WORKERS).await;
+    let (service, alice) = (&site.service, &site.service.alice);
+    let shard = keys::key(service.cut_key().await.chunks[0].shard);
+    service.cluster.fleet.add(crate::mending::rogue("wait:500")).unwrap();
+    service.submit(0, 0).await.unwrap();
+    eventually("an answer", async || alice.status(0).await.unwrap().barriers_passed > 1).await;
+    service.cluster.fleet.workers()[0].process.kill();
+    site.bucket.meddle(|request| request.contains("/pack-").then_some(Meddling::Answer(503)));
+    site.coordinator().process.restart().unwrap();
+    alice.cancel(0).await.unwrap();
+    alice.skip(0).await.unwrap();
+    alice.retire(service.circuit).await.unwrap();
+    site.coordinator().process.kill();
+    site.bucket.meddle(|_| None);
+
+    run(service, &site.config, 0, "backup --out backup").await;
+    assert!(service.folder.path("backup").join(shard).exists());
+}
