@@ -325,6 +325,7 @@ impl Registrar {
         self.setups.vouch_for(&key).await?;
         CircuitInfo::new(id, Digest::default(), &key)
             .check_cut(wishes.scheme, wishes.chunk_size)?;
+        leader.insure_keys(id, &key).await?;
         leader.add_circuit(tenant, id, key).await
     }
 

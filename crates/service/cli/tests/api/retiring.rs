@@ -95,3 +95,24 @@ async fn a_retired_circuit_loses_its_calculator_and_a_recut_has_its_verifying_ke
     assert_eq!(alice.register(&file, None, |_| ()).await.unwrap().id, sum);
     assert_eq!(service.get("alice", &format!("/v1/circuits/{sum}/calculator")).await.status, 404);
 }
+
+#[tokio::test]
+async fn a_delete_that_lands_after_the_next_registration_loses_no_shard() {
+    let service = Service::start(SMALL).await;
+    let shards = Vec::from_iter(service.shard_digests().await.into_iter().map(keys::key));
+    let blobs = shardproof_store::Blobs::in_folder(service.blob("")).unwrap();
+    for batch in 0..2 {
+        let mut deleted = blobs.list("").await.unwrap();
+        deleted.retain(|name| shards.iter().any(|shard| name.contains(shard)));
+        service.alice.retire(service.circuit).await.unwrap();
+        let are_gone = async || deleted.iter().all(|name| !service.blob(name).exists());
+        eventually("the deletion", are_gone).await;
+        service.cluster.coordinators[0].process.restart().unwrap();
+        service.register_again().await;
+        for name in &deleted {
+            blobs.delete(name).await.unwrap();
+        }
+        service.submit(batch, batch).await.unwrap();
+        service.proved(batch, batch).await;
+    }
+}

@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use shardproof_circuit::Digest;
 use shardproof_protocol::api::{ApiError, ErrorCode};
 use shardproof_prover::CutKey;
@@ -49,6 +50,20 @@ impl Leader {
     /// No key is deleted until this is dropped.
     pub async fn hold_keys(&self) -> RwLockReadGuard<'_, ()> {
         self.retiring.key_blobs.read().await
+    }
+
+    /// Keeps the stored keys of a circuit from the late deletes of any that was retired.
+    pub async fn insure_keys(&self, circuit: Digest, key: &CutKey) -> Result<()> {
+        let (blobs, rows) = (&self.shop.blobs, sources::rows(&key.verifying.relation, key.gates));
+        let shards = key.chunks.iter().map(|chunk| keys::key(chunk.shard));
+        let all = shards.chain(sources::blobs(circuit, rows)).collect();
+        for blob in blobs.threatened(all, self.shop.host.wall_clock()).await.map_err(unavailable)? {
+            let is_sound = |bytes: &Bytes| {
+                blob == keys::key(Digest::of(bytes)) || sources::unseal(&blob, bytes).is_some()
+            };
+            blobs.insure(&blob, is_sound).await.map_err(unavailable)?;
+        }
+        Ok(())
     }
 
     /// The key of a circuit for which the ledger had this `answer`, even if it is retired.
@@ -123,10 +138,14 @@ impl Leader {
         }
         if let Some(key) = self.stored_key(retired.cut).await? {
             let (named, retired) = (evidence.update(&self.shop.blobs).await?, retired.clone());
-            for blob in self.shop.compute(move || unused(&retired, &key, &spared, named)).await? {
+            let blobs = self.shop.compute(move || unused(&retired, &key, &spared, named)).await?;
+            if !blobs.is_empty() {
+                self.shop.blobs.announce_deletes(&blobs, self.shop.host.wall_clock()).await?;
+            }
+            for blob in blobs {
                 // A deposed leader must not go on, since the next may store the same shard again.
-                self.call(|_| ()).await?;
-                self.shop.blobs.delete(&blob).await?;
+                let leads = async { anyhow::Ok(self.call(|_| ()).await?) };
+                self.shop.blobs.retire(&blob, leads).await?;
             }
         }
         self.call(move |core| core.ledger(|l: &mut Ledger| l.shards_deleted(&retired))).await?;
