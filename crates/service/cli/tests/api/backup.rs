@@ -1,5 +1,7 @@
 //! `shardproof backup` beside a service that keeps proving, and `restore --from` on new stores.
 
+mod lost_bucket;
+
 use std::fs;
 use std::path::Path;
 use std::process::Output;

@@ -1,5 +1,7 @@
 //! A bucket that is slow, that says for a while that blobs are absent, or that refuses requests.
 
+mod unreadable;
+
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};

@@ -1,6 +1,7 @@
 //! Retiring a circuit frees its place and its shards, and loses nothing that was published.
 
 use shardproof_circuit::Digest;
+use shardproof_coordinator::keys;
 use shardproof_lab::cluster::Role;
 use shardproof_lab::operator::check_evidence;
 use shardproof_protocol::api::ErrorCode;

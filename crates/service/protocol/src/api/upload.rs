@@ -38,6 +38,7 @@ fn is<const DEFAULT: u16>(value: &u16) -> bool {
 /// Where a submission stands.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
+#[allow(clippy::large_enum_variant, reason = "one is made for each answer, and none is kept")]
 pub enum Submission {
     /// More of the witness is needed. Nothing is promised yet.
     Upload(UploadStatus),

@@ -18,8 +18,15 @@ use crate::Error;
 const JOBS: &str = "job/";
 
 /// The kinds of record that a damaged store gets from earlier records if it lacks them.
-const KEPT: [&str; 6] =
-    ["circuit/", "floor/", "receipt-count", "revoked/", "verdict/", "verdict-page-count"];
+const KEPT: [&str; 7] = [
+    "banned/",
+    "circuit/",
+    "floor/",
+    "receipt-count",
+    "revoked/",
+    "verdict/",
+    "verdict-page-count",
+];
 
 /// The records at some moment.
 pub(super) struct State {

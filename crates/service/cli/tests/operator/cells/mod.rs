@@ -5,6 +5,7 @@ mod feeds;
 mod losses;
 mod partition;
 mod spans;
+mod wrong_backups;
 
 use std::collections::BTreeSet;
 use std::path::Path;

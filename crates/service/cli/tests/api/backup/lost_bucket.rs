@@ -61,7 +61,7 @@ async fn what_a_restore_gave_up_fails_no_backup_and_keeps_no_caller_waiting() {
     }
     let file = service.folder.path("circuit");
     let recut = service.alice.register(&file, Some(32), |_| {}).await.unwrap();
-    let cut_key = service.blob(&keys::key(recut.cut_key));
+    let cut_key = service.blob(&keys::key(recut.cut_key.unwrap()));
     let cached = fs::read(&cut_key).unwrap();
     lose_the_bucket(service);
     run(service, stores, 0, "restore --replace --accept-loss --from backup").await;
