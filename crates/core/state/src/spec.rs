@@ -34,6 +34,10 @@ pub struct RunSpec {
 pub struct JobInputs {
     /// What the job proves.
     pub statement: Statement,
+    /// Its latest run.
+    pub run: Id,
+    /// Tells its witness from any other.
+    pub witness: Digest,
     /// The folder of its witness.
     pub upload: Id,
     /// Where in that folder each slice is.

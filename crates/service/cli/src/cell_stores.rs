@@ -56,11 +56,10 @@ impl CellStores {
         };
         let Some(theirs) = theirs else { return Ok(()) };
         // Another cell must be restorable while cell 0's stores are away.
-        if cell > 0
-            && let Ok(Some(ours)) = self.site.owner(0).await
-        {
+        if let Ok(Some(ours)) = self.site.owner(0).await {
+            // The restore of cell 0 compares them itself.
             ensure!(
-                ours == theirs,
+                ours == theirs || cell == 0,
                 "the backup is of deployment {theirs}, but the service at {} is {ours}; give the \
                  whole folder of one of its own backups",
                 stores.bucket_address()

@@ -72,10 +72,12 @@ impl Ledger {
 
     /// `None` unless the batch is live.
     pub fn inputs_of(&self, tenant: &str, batch: u64) -> Option<JobInputs> {
-        let job = self.unarchived(tenant, batch).ok().filter(|job| job.run().is_some())?;
+        let job = self.unarchived(tenant, batch).ok()?;
         let (statement, witness) = job.statement.zip(job.witness.as_ref())?;
         Some(JobInputs {
             statement,
+            run: job.run()?,
+            witness: witness.digest,
             upload: witness.upload,
             manifest: witness.manifest.clone()?,
             cut: self.cut(tenant, statement.circuit)?.key,

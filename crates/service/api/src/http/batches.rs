@@ -3,7 +3,7 @@
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use axum::http::{HeaderMap, HeaderValue};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 use serde::Deserialize;
 use shardproof_coordinator::Leader;
 use shardproof_protocol::api::{
@@ -137,13 +137,17 @@ async fn proof_page(
     let (next, history) = (jobs.last().map_or(from, |job| job.batch + 1), leader.history().await?);
     let mut page = ProofPage { proofs: Vec::new(), next, history: Some(history) };
     let read = async {
-        let proofs = stream::iter(published).map(|batch| leader.proof(tenant, batch));
+        let proofs = stream::iter(published)
+            .map(|batch| async move { (batch, leader.proof(tenant, batch).await) });
         let (mut proofs, mut inputs) = (proofs.buffered(PROOFS_AT_ONCE), 0);
-        while let Some(proof) = proofs.try_next().await? {
-            if inputs > INPUTS_A_PAGE {
-                page.next = proof.batch;
+        while let Some((batch, proof)) = proofs.next().await {
+            // A page ends before a proof that was given up, so that the refusal is of that one alone.
+            let is_given_up = proof.as_ref().is_err_and(|it| it.code == ErrorCode::Conflict);
+            if inputs > INPUTS_A_PAGE || is_given_up && batch > from {
+                page.next = batch;
                 break;
             }
+            let proof = proof?;
             inputs += proof.public.len();
             page.proofs.push(proof);
         }

@@ -152,17 +152,15 @@ impl Leader {
                             .count_pack(tenant, id, 2 * blob.len() as u64, Duration::ZERO)
                             .await;
                     }
+                    let digests = Vec::from_iter(manifest.slices.iter().map(|slice| slice.digest));
+                    let digest = Digest::of(&encode(&digests));
                     let job = self.witness_to_mend(tenant, upload.batch, upload.statement).await?;
-                    if let Some(job) = job {
-                        self.mend_witness(&job, id, &manifest).await?;
+                    // Another witness of a live job's statement changes nothing, as at any other time.
+                    if let Some(job) = job.filter(|job| job.witness == digest) {
+                        self.mend_witness(job, id, &manifest).await?;
                     }
                     let stored = Stored::save(&self.shop.blobs, &keys::upload(id), &manifest).await;
-                    let digests: Vec<_> =
-                        manifest.slices.iter().map(|slice| slice.digest).collect();
-                    (
-                        Digest::of(&encode(&digests)),
-                        Ok((manifest.slices, stored.map_err(unavailable)?)),
-                    )
+                    (digest, Ok((manifest.slices, stored.map_err(unavailable)?)))
                 }
             })
         };

@@ -5,11 +5,12 @@ use std::collections::BTreeMap;
 
 use shardproof_circuit::Digest;
 use shardproof_protocol::{Id, api::JobStatus};
-use shardproof_store::Blobs;
+use shardproof_store::{Blobs, Error};
 
 use super::{Leader, Result, unavailable};
 use crate::keys::{self, SliceRef};
 use crate::records::{Manifest, Statement, Stored};
+use crate::setback::Setback;
 use crate::spec::JobInputs;
 use crate::storing::StoredValue;
 
@@ -50,10 +51,10 @@ impl Leader {
         Ok(found.map(|(inputs, _)| inputs))
     }
 
-    /// Writes a job's witness again, from the slices that were `sent` to another upload.
+    /// Writes a job's witness again, from the same slices as they were `sent` to another upload.
     pub(super) async fn mend_witness(
         &self,
-        job: &JobInputs,
+        job: JobInputs,
         from: Id,
         sent: &Manifest,
     ) -> Result<()> {
@@ -61,17 +62,29 @@ impl Leader {
         if Stored::name(&folder, sent).0 == job.manifest {
             Stored::save(blobs, &folder, sent).await.map_err(unavailable)?;
         }
-        let own: Manifest = job.manifest.load(blobs).await.map_err(unavailable)?;
-        // Another witness of a live job's statement changes nothing, as at any other time.
-        if !own.slices.iter().map(|it| it.digest).eq(sent.slices.iter().map(|it| it.digest)) {
-            return Ok(());
-        }
+        let own: Manifest = match job.manifest.salvage(blobs).await {
+            Ok(Some(own)) => own,
+            Ok(None) | Err(Error::Unreadable(_)) => return self.make_way(job).await,
+            Err(error) => return Err(unavailable(error)),
+        };
         let mut packs = BTreeMap::<Digest, Vec<_>>::new();
         for (own, sent) in own.slices.into_iter().zip(&sent.slices) {
             packs.entry(own.pack).or_default().push((own, keys::slice(from, sent)));
         }
         for (pack, slices) in packs {
             repack(blobs, &keys::pack(job.upload, pack), slices).await.map_err(unavailable)?;
+        }
+        Ok(())
+    }
+
+    /// Without its manifest, nothing says where the job's slices were. So its run makes way for one on
+    /// those that were sent. The manifest is deleted, so that the run's audit turns to them too.
+    async fn make_way(&self, JobInputs { run, manifest, .. }: JobInputs) -> Result<()> {
+        let names = manifest.blobs();
+        let failure = Setback::lost(format!("{} cannot be read", names.join(" and "))).failure();
+        self.call(move |core| core.ledger(|ledger| ledger.fail(run, failure))).await?;
+        for name in names {
+            self.shop.blobs.delete(&name).await.map_err(unavailable)?;
         }
         Ok(())
     }
