@@ -291,6 +291,11 @@ export interface components {
              * @description How often the job was started: once, and again for each retry or new witness.
              */
             tries: number;
+            /**
+             * @description A blob that it needs, and that keeps giving errors. It goes on once that can be read. To mend
+             *     one under `_uploads/`, submit the same witness again. For any other, register the circuit again.
+             */
+            unreadable?: string | null;
             waiting?: components["schemas"]["Waiting"] | null;
             /**
              * Format: int32

@@ -1100,6 +1100,11 @@ class JobStatus(TypedDict):
     """
     How often the job was started: once, and again for each retry or new witness.
     """
+    unreadable: NotRequired[str | None]
+    """
+    A blob that it needs, and that keeps giving errors. It goes on once that can be read. To mend
+    one under `_uploads/`, submit the same witness again. For any other, register the circuit again.
+    """
     waiting: NotRequired[Waiting | None]
     witnesses: NotRequired[int | None]
     """

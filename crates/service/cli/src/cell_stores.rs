@@ -80,7 +80,7 @@ impl CellStores {
     }
 
     /// The cells that cell 0 has `listed`, and any further ones. Its records may be older than those.
-    pub async fn others(&self, listed: &[Id]) -> Result<Vec<Cell>> {
+    async fn others(&self, listed: &[Id]) -> Result<Vec<Cell>> {
         let mut cells = Vec::new();
         for number in 1..MAX_CELLS {
             let id = match listed.get(cells.len()) {
