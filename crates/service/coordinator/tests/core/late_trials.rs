@@ -947,6 +947,26 @@ async fn a_circuit_with_too_many_such_runs_takes_only_their_witnesses() {
     assert!(service.faulty() == 1 && service.refusal("tenant", 65).is_none());
 }
 
+#[tokio::test]
+async fn one_witness_convicts_the_liars_of_all_the_runs_of_its_statement() {
+    let mut service = Service::start(0).await;
+    for batch in 0..64 {
+        if batch > 0 {
+            service.submit(batch.into()).await;
+        }
+        service.damage_blobs(keys::UPLOADS).await;
+        service.fail_with_a_lie(batch).await;
+    }
+    let own = std::mem::replace(&mut service.cut, Fixture::generated(Kind::Random, 256, 1, 5));
+    let refusal = service.refusal("tenant", 65).expect("it is paused");
+    assert!(refusal.message.contains("witnesses of batches [0, 1, "), "{refusal}");
+    let other = std::mem::replace(&mut service.cut, own);
+    service.submit(64).await;
+    service.run(5 * SECOND, truth).await;
+    service.cut = other;
+    assert!(service.faulty() == 64 && service.refusal("tenant", 65).is_none());
+}
+
 /// A chunk of another witness passes every check, so only a search of all chunks clears the others.
 #[tokio::test]
 async fn a_lost_slice_costs_only_the_signers_of_its_chunk_their_pay() {
