@@ -2,6 +2,7 @@
 
 mod calculator;
 mod job;
+mod life;
 mod reading;
 mod receipt;
 mod run;
@@ -17,6 +18,7 @@ use shardproof_writes::Write;
 pub use self::{
     calculator::{Calculated, CalculatorRecord},
     job::*,
+    life::CircuitLife,
     reading::*,
     receipt::ReceiptRecord,
     run::*,

@@ -5,7 +5,7 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use shardproof_circuit::{Circuit, Conversion, R1csChoice, R1csLayout};
 use shardproof_noir::Form;
-use shardproof_prover::Scheme;
+use shardproof_prover::{Scheme, key_conversion};
 use shardproof_verifier::MAX_STACKED_WITNESSES;
 
 use crate::progress;
@@ -49,17 +49,19 @@ impl LayoutOptions {
         }
     }
 
-    /// For a key whose witnesses lie side by side.
-    pub fn choice(&self) -> R1csChoice {
-        self.choice_under(Scheme::Pst)
+    /// For a new key, from a setup of this scheme and size.
+    pub fn conversion(&self, setup: (Scheme, u8)) -> Conversion<'static> {
+        key_conversion(setup, self.choice(), self.witnesses.into())
     }
 
-    /// For a new key. Witnesses that have slots of their own add no columns.
-    pub fn choice_under(&self, scheme: Scheme) -> R1csChoice {
-        let witnesses = match scheme {
-            Scheme::Pst => self.witnesses.try_into().unwrap_or(u8::MAX),
-            Scheme::Powers => 1,
-        };
+    /// The same for a setup that is large enough.
+    pub fn conversion_under(&self, scheme: Scheme) -> Conversion<'static> {
+        self.conversion((scheme, 0)).choice.into()
+    }
+
+    /// For a key whose witnesses lie side by side.
+    pub fn choice(&self) -> R1csChoice {
+        let witnesses = self.witnesses.try_into().unwrap_or(u8::MAX);
         match self.layout {
             Some(Layout::LeastGas) => R1csChoice::LeastGas { witnesses },
             Some(Layout::LeastCpu) => R1csChoice::LeastCpu { witnesses },

@@ -36,6 +36,7 @@ fn no_record_changes_its_shape_unless_the_format_changes_its_number() {
         Step,
         Stored, //
         CalculatorRecord,
+        CircuitLife,
         Cut,
         EntryRecord,
         FeedHead,

@@ -17,7 +17,7 @@ use shardproof_writes::Write;
 use super::{Event, KeySize, Ledger, spans::SpanRoom};
 use crate::{
     keys,
-    records::{Cut, JobRecord, Statement, key, put},
+    records::{CircuitLife, Cut, JobRecord, Statement, key, put},
     spec::RunSpec,
 };
 
@@ -65,15 +65,28 @@ impl Ledger {
         let key = self.circuits.entry(cut).or_insert(known).key.clone();
         self.tenant(tenant).unfinished_circuits.remove(&circuit);
         let record = Cut { key: cut, scheme: key.scheme(), log_chunk: key.log_chunk };
-        self.tenant(tenant).circuits.insert(circuit, record);
+        let is_new = self.tenant(tenant).circuits.insert(circuit, record).is_none();
         self.tenant(tenant).unarchived_circuits.insert(circuit);
         let mut writes = vec![put(key::circuit(tenant, circuit), &record)];
+        let life = CircuitLife { is_inherited: false, retirements: 0 };
+        writes.extend(is_new.then(|| self.set_life(tenant, circuit, life)));
         if self.tenant(tenant).retired.remove(&circuit).is_some() {
             writes.push(Write::Delete(key::retired(tenant, circuit)));
         }
         self.commit(writes);
         self.events.push_back(Event::Registered { cut, key });
         Ok(())
+    }
+
+    pub(super) fn set_life(&mut self, tenant: &str, circuit: Digest, life: CircuitLife) -> Write {
+        self.tenant(tenant).lives.insert(circuit, life);
+        put(CircuitLife::key(tenant, circuit), &life)
+    }
+
+    /// Of every circuit that the tenant has registered, retired or not.
+    pub fn circuit_lives(&self, tenant: &str) -> BTreeMap<Digest, CircuitLife> {
+        let tenant = self.tenants.get(tenant).into_iter();
+        tenant.flat_map(|it| it.circuits.keys().map(|&id| (id, it.life(id)))).collect()
     }
 
     /// The key of a circuit that the tenant has registered, and has not retired.

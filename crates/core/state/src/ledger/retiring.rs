@@ -52,7 +52,10 @@ impl Ledger {
             return Err(ApiError::new(ErrorCode::Forbidden, message));
         }
         let bytes = self.known(name, circuit).map_or(1, |known| known.size.stored);
-        let mut writes = vec![put(key::retired(name, circuit), &bytes)];
+        let mut life = self.tenants[name].life(circuit);
+        life.retirements += 1;
+        let mut writes =
+            vec![put(key::retired(name, circuit), &bytes), self.set_life(name, circuit, life)];
         self.tenant(name).retired.insert(circuit, bytes);
         if self.tenant(name).calculators.remove(&circuit).is_some() {
             writes.push(Write::Delete(CalculatorRecord::key(name, circuit)));

@@ -14,7 +14,8 @@ use shardproof_protocol::{
 use super::KeySize;
 use crate::{
     records::{
-        CalculatorRecord, Cut, JobRecord, KeptRecord, SpanningRecord, Statement, TenantRecords,
+        CalculatorRecord, CircuitLife, Cut, JobRecord, KeptRecord, SpanningRecord, Statement,
+        TenantRecords,
     },
     time::Time,
 };
@@ -24,6 +25,7 @@ pub struct Tenant {
     pub circuits: BTreeMap<Digest, Cut>,
     /// Those that take no more batches, each with the bytes that its keys still count as.
     pub retired: BTreeMap<Digest, u64>,
+    pub lives: BTreeMap<Digest, CircuitLife>,
     /// Those that this term has yet to find in the archive, or to put there.
     pub unarchived_circuits: BTreeSet<Digest>,
     /// Those whose keys this term has begun to store. They count until they are registered.
@@ -50,6 +52,7 @@ impl Tenant {
         let TenantRecords {
             circuits,
             retired,
+            lives,
             calculators,
             mut jobs,
             kept,
@@ -69,6 +72,7 @@ impl Tenant {
         let mut tenant = Self {
             circuits,
             retired,
+            lives,
             unarchived_circuits,
             unfinished_circuits: BTreeMap::new(),
             calculators,
@@ -100,6 +104,10 @@ impl Tenant {
     pub fn active_circuits(&self) -> impl Iterator<Item = (Digest, &Cut)> {
         let all = self.circuits.iter().map(|(&id, cut)| (id, cut));
         all.filter(|(id, _)| !self.retired.contains_key(id))
+    }
+
+    pub fn life(&self, circuit: Digest) -> CircuitLife {
+        self.lives.get(&circuit).copied().unwrap_or(CircuitLife::INHERITED)
     }
 
     pub fn is_final(&self, batch: u64) -> bool {

@@ -9,8 +9,8 @@ use shardproof_protocol::{Address, Id};
 use shardproof_writes::REBUILT;
 
 use super::{
-    CalculatorRecord, Cut, DoubtRecord, EntryRecord, FeedHead, JobRecord, Journal, KeptRecord,
-    SpanningRecord, Stored, UploadRecord, Verdicts, decode,
+    CalculatorRecord, CircuitLife, Cut, DoubtRecord, EntryRecord, FeedHead, JobRecord, Journal,
+    KeptRecord, SpanningRecord, Stored, UploadRecord, Verdicts, decode,
 };
 use crate::time::Time;
 
@@ -21,6 +21,8 @@ pub struct TenantRecords {
     pub circuits: BTreeMap<Digest, Cut>,
     /// Those of them that it has retired, each with the bytes that its keys still count as.
     pub retired: BTreeMap<Digest, u64>,
+    /// By circuit.
+    pub lives: BTreeMap<Digest, CircuitLife>,
     /// By circuit.
     pub calculators: BTreeMap<Digest, CalculatorRecord>,
     /// By batch, from `floor` on.
@@ -161,6 +163,8 @@ impl Records {
             ["run" | "doubt" | "upload" | "proven" | "time-left", _] => {}
             // Its tenant is told to register it again.
             ["calculator", _, _] => {}
+            // Its circuit passes for an inherited one.
+            ["life", _, _] => {}
             // Its batches get proofs of their own.
             ["kept", _, _] | ["spanning", _] => {}
             // It keeps its place in the feed, and fails when it is read.
@@ -181,6 +185,9 @@ impl Records {
             }
             ["retired", tenant, id] => {
                 self.tenant(tenant).retired.insert(id.parse()?, decode(value)?);
+            }
+            ["life", tenant, id] => {
+                self.tenant(tenant).lives.insert(id.parse()?, decode(value)?);
             }
             ["calculator", tenant, id] => {
                 self.tenant(tenant).calculators.insert(id.parse()?, decode(value)?);

@@ -8,7 +8,7 @@ use futures::{FutureExt, TryFutureExt};
 use serde::Deserialize;
 use shardproof_circuit::Digest;
 use shardproof_coordinator::sources;
-use shardproof_protocol::api::{CircuitInfo, ErrorCode, Registration};
+use shardproof_protocol::api::{CircuitInfo, ErrorCode, KeyMaking, Registration};
 use shardproof_prover::{ChunkKey, CutKey, Scheme};
 use utoipa::IntoParams;
 use utoipa_axum::{router::OpenApiRouter, routes};
@@ -21,6 +21,7 @@ pub fn routes() -> OpenApiRouter<Api> {
     OpenApiRouter::new()
         .routes(routes!(register, list_circuits))
         .routes(routes!(get_circuit, retire))
+        .routes(routes!(get_key_making))
         .routes(routes!(get_verifying_key))
         .routes(routes!(get_best_chunk_size))
         .routes(routes!(get_cut_key))
@@ -69,6 +70,15 @@ async fn register(
     Ok(Json(
         api.intake.registrar.register(&leader, &tenant, cut.into(), file, hash, revoked).await?,
     ))
+}
+
+/// Ask what decides a file's keys
+///
+/// `shardproof register` needs this to convert a .r1cs file as `keygen` does.
+#[utoipa::path(get, path = "/v1/key-making", tag = "circuits",
+    responses((status = OK, body = KeyMaking, description = "The setups, and the tenant's ids")))]
+async fn get_key_making(State(api): State<Api>, Tenant(tenant): Tenant) -> Answer<Json<KeyMaking>> {
+    Ok(Json(api.intake.key_making(&tenant).await?))
 }
 
 /// List the circuits that are ready

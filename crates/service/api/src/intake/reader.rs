@@ -5,7 +5,7 @@ use std::path::Path;
 use shardproof_circuit::{Circuit, Conversion, Digest, Error, R1csChoice, R1csLayout};
 use shardproof_coordinator::records::Cut;
 use shardproof_protocol::api::{ApiError, CircuitInfo, ErrorCode};
-use shardproof_prover::{Appetite, ChunksMade, Setup, log_rows};
+use shardproof_prover::{Appetite, ChunksMade, Setup, key_conversion, log_rows};
 
 use super::bad_request;
 use super::keygen::{Budget, Revoked};
@@ -27,10 +27,11 @@ pub struct Reader<'a> {
 
 impl Reader<'_> {
     pub async fn open(&self, choice: R1csChoice) -> Result<Circuit, ApiError> {
-        let (path, most_rows) = (self.path.to_owned(), 1 << self.setup.log_rows());
+        let (path, witnesses) = (self.path.to_owned(), self.witnesses);
+        let setup = (self.setup.scheme(), self.setup.log_rows());
         let price = self.budget.run(0, 1, self.revoked, || Circuit::opening_bytes(path, MAX_TERMS));
         let (bytes, path) = (price.await?.map_err(refusal)?, self.path.to_owned());
-        let open = move || Circuit::open_with(path, Conversion { most_rows, ..choice.into() });
+        let open = move || Circuit::open_with(path, key_conversion(setup, choice, witnesses));
         let threads = cores().min(Conversion::PRICED_THREADS);
         let circuit =
             self.budget.run(bytes, threads, self.revoked, open).await?.map_err(refusal)?;

@@ -10,14 +10,15 @@ use std::sync::{Arc, Mutex, OnceLock};
 use anyhow::{Context, ensure};
 use futures::future::{BoxFuture, FutureExt, Shared};
 use shardproof_circuit::Digest;
-use shardproof_protocol::api::{ApiError, ErrorCode};
+use shardproof_coordinator::ledger::Ledger;
+use shardproof_protocol::api::{ApiError, ErrorCode, KeyMaking, SetupInfo};
 use shardproof_prover::commitment::CombiningKey;
 use shardproof_prover::{CutKey, Place, Scheme, Setup};
 use shardproof_slicing::blocking;
 use shardproof_verifier::VerifyingKey;
 use tokio::sync::OnceCell;
 
-use super::bad_request;
+use super::{Intake, bad_request};
 
 /// Those that this coordinator makes keys from.
 pub struct Setups {
@@ -181,6 +182,21 @@ impl Setups {
         let Some(scheme) = scheme else { return Ok(&self.all[0]) };
         self.all.iter().find(|setup| setup.scheme() == scheme).ok_or_else(|| {
             bad_request(format!("the service has no setup for the scheme {scheme}: its operator can add one with --srs"))
+        })
+    }
+}
+
+impl Intake {
+    /// What decides the keys that one of the tenant's files would get.
+    pub async fn key_making(&self, tenant: &str) -> Result<KeyMaking, ApiError> {
+        let (leader, tenant) = (self.node.leader()?, tenant.to_owned());
+        let read = move |l: &mut Ledger| l.read(&tenant, |l| Ok(l.circuit_lives(&tenant)));
+        let lives = leader.call(|core| core.ledger(read)).await??;
+        let show = |it: &Setup| SetupInfo { scheme: it.scheme(), log_rows: it.log_rows() };
+        Ok(KeyMaking {
+            setups: self.registrar.setups.all.iter().map(show).collect(),
+            inherited: lives.iter().filter(|(_, it)| it.is_inherited).map(|(&id, _)| id).collect(),
+            registered: lives.into_keys().collect(),
         })
     }
 }

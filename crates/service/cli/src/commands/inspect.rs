@@ -103,7 +103,7 @@ fn survey(args: &Args, form: Option<Form>) -> Result<Result<(Circuit, Vec<Costs>
     let mut file = args.circuit.clone();
     let lowered = noir::lower(&mut file, form)?;
     let mut sample = args.witness.as_ref().filter(|_| lowered.is_none()).map(open).transpose()?;
-    let circuit = layout::open(&file, args.layout.choice_under(args.scheme))?;
+    let circuit = layout::open(&file, args.layout.conversion_under(args.scheme))?;
     if lowered.is_some() && args.witness.is_some() {
         match noir::witnesses(&args.circuit, circuit.relation(), args.witness.as_slice(), Ok)? {
             Ok(mut only) => sample = only.pop(),

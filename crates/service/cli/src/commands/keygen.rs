@@ -2,7 +2,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use serde_json::json;
-use shardproof_circuit::{Conversion, R1csChoice, R1csLayout};
+use shardproof_circuit::{R1csChoice, R1csLayout};
 use shardproof_prover::{Keys, Setup, log_rows};
 
 use crate::costs::describe_gas;
@@ -36,12 +36,11 @@ pub fn run(mut args: Args, output: Output) -> Result<Outcome> {
     // layout, or more than one slot.
     let earlier = Keys::open(&args.out).ok().map(|keys| keys.verifying);
     let settled = earlier.as_ref().and_then(|key| R1csLayout::of(&key.relation));
-    let choice = match (args.layout.choice_under(setup.scheme()), settled) {
-        (R1csChoice::Cheapest { .. }, Some(layout)) => R1csChoice::Given(layout),
-        (choice, _) => choice,
-    };
-    let most_rows = 1 << setup.log_rows();
-    let circuit = layout::open(&args.circuit, Conversion { most_rows, ..choice.into() })?;
+    let mut conversion = args.layout.conversion((setup.scheme(), setup.log_rows()));
+    if let (R1csChoice::Cheapest { .. }, Some(layout)) = (conversion.choice, settled) {
+        conversion.choice = R1csChoice::Given(layout);
+    }
+    let circuit = layout::open(&args.circuit, conversion)?;
     let witnesses = usize::from(args.layout.witnesses);
     let log_slots = match earlier {
         Some(key) if key.log_slots == 0 && witnesses <= key.max_witnesses() => 0,

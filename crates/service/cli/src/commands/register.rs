@@ -1,19 +1,17 @@
-use std::path::{Path, PathBuf};
+mod sending;
+
+use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use shardproof_circuit::{Circuit, Digest, R1csChoice};
-use shardproof_client::{CircuitInfo, Client, RegisterOptions, Registration};
+use shardproof_client::{RegisterOptions, Registration};
 use shardproof_prover::Scheme;
-use tempfile::{NamedTempFile, TempPath};
 
+use self::sending::Sending;
 use crate::costs::describe_gas;
-use crate::layout::{self, LayoutOptions};
+use crate::layout::LayoutOptions;
 use crate::output::{Outcome, Output};
 use crate::provenance::Provenance;
 use crate::{files, noir, progress, service::Service, size};
-
-/// The most that `--witnesses` could be when it only chose a layout.
-const MAX_HINT: u16 = 64;
 
 /// Register a circuit with a service, wait for its keys, fetch its shards, and print its id.
 #[derive(clap::Args)]
@@ -62,8 +60,9 @@ pub fn run(mut args: Args, output: Output) -> Result<Outcome> {
     args.calculator.as_deref().map(files::read_calculator).transpose()?;
     let _lowered = noir::lower(&mut args.circuit, args.layout.form())?;
     let (info, key) = args.service.call(async |client| {
-        let (converted, witnesses) =
-            to_send(&client, &args.circuit, &args.layout, args.scheme).await?;
+        let Sending { converted, witnesses } =
+            Sending::choose(&client, &args.circuit, &args.layout, args.scheme).await?;
+        let witnesses = (witnesses > 1).then_some(witnesses);
         let options =
             RegisterOptions { scheme: args.scheme, chunk_size: args.chunk_size, witnesses };
         let file = converted.as_deref().unwrap_or(&args.circuit);
@@ -122,60 +121,4 @@ pub fn run(mut args: Args, output: Output) -> Result<Outcome> {
     tracing::info!("{}", describe_gas(&key, args.layout.witnesses));
     source.warn();
     output.yes(&info, info.id)
-}
-
-/// The file to send in place of the user's, and the witnesses to ask for.
-///
-/// The service converts a .r1cs file in the default way. Any other choice is made here, so that a
-/// circuit's id still tells its verifying key.
-async fn to_send(
-    client: &Client,
-    file: &Path,
-    options: &LayoutOptions,
-    scheme: Option<Scheme>,
-) -> Result<(Option<TempPath>, Option<u16>)> {
-    let choice = options.choice_under(scheme.unwrap_or(Scheme::Powers));
-    let converted =
-        (choice != R1csChoice::default()).then(|| written(&layout::open(file, choice)?));
-    let (converted, witnesses) = (converted.transpose()?, options.witnesses);
-    if (2..=MAX_HINT).contains(&witnesses) {
-        let sent = Digest::of_files([converted.as_deref().unwrap_or(file)])?;
-        let (id, known) = (CircuitInfo::first_id(sent, witnesses.into()), client.circuits().await?);
-        if known.iter().all(|it| it.id != id)
-            && let Some(earlier) = registered_with_a_hint(&known, file, options.choice())?
-        {
-            tracing::warn!(
-                "the circuit keeps the key that it has, which stacks no witnesses: for a new id and \
-                 verifying key, add `--layout quintic`, or whichever `shardproof inspect` shows first"
-            );
-            return Ok((Some(earlier), None));
-        }
-    }
-    Ok((converted, (witnesses > 1).then_some(witnesses)))
-}
-
-/// The file that this command sent when `--witnesses` only chose a layout, if the tenant has that
-/// circuit. Its contract may be deployed, so a repeated command must give its id.
-fn registered_with_a_hint(
-    known: &[CircuitInfo],
-    file: &Path,
-    choice: R1csChoice,
-) -> Result<Option<TempPath>> {
-    let own = Digest::of_files([file])?;
-    let ids =
-        Vec::from_iter(known.iter().filter(|it| it.slots == 1 && it.id != own).map(|it| it.id));
-    let choice = match choice {
-        _ if ids.is_empty() => return Ok(None),
-        R1csChoice::Given(_) => return Ok(None),
-        R1csChoice::Cheapest { witnesses } => R1csChoice::CheapestRowByRow { witnesses },
-        other => other,
-    };
-    let earlier = written(&layout::open(file, choice)?)?;
-    Ok(ids.contains(&Digest::of_files([&earlier])?).then_some(earlier))
-}
-
-fn written(circuit: &Circuit) -> Result<TempPath> {
-    let path = NamedTempFile::new()?.into_temp_path();
-    circuit.write_to(&path).with_context(|| format!("cannot write {}", path.display()))?;
-    Ok(path)
 }

@@ -1,5 +1,7 @@
 //! Which layout the service gives a .r1cs file, and that a registered file keeps its own.
 
+mod same_key;
+
 use ark_ff::{BigInteger, Field, PrimeField};
 use shardproof_circuit::{Digest, R1csLayout, Witness};
 use shardproof_client::{Client, Slicing};

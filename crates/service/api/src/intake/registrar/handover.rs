@@ -50,6 +50,8 @@ struct Note {
     bytes: u64,
     /// The hash of the token that sent it. Revoking that ends it under any leader.
     token: String,
+    /// How often its circuit had been retired when it began. Notes of format 8 do not say.
+    retirements: Option<u32>,
 }
 
 #[derive(Default)]
@@ -78,10 +80,11 @@ impl Registrar {
         let (registrar, (copied, copy_ended)) = (self.clone(), oneshot::channel::<()>());
         let folder = format!("{FOLDERS}/{}", Id(rand::random()));
         let Order { tenant, file, id, wishes, .. } = order.clone();
-        let note = Note { tenant, file, id, wishes, bytes: spool.filled(), token };
         self.handover.in_use().insert(folder.clone());
         self.set(&order, Some(Ok(Registration::Queued { id })));
         tokio::spawn(async move {
+            let retirements = registrar.retirements(&tenant, id).await.ok();
+            let note = Note { tenant, file, id, wishes, bytes: spool.filled(), token, retirements };
             let ended = CancellationToken::new();
             let copy = async {
                 if let Err(error) =
@@ -129,11 +132,16 @@ impl Registrar {
         }
         takeovers.retain(|folder, _| !self.handover.in_use().contains(folder));
         for (folder, takeovers) in takeovers {
-            let note = read_note(&blobs, &folder).await?.filter(|note| {
+            let mut note = read_note(&blobs, &folder).await?.filter(|note| {
                 let is_sent_again = matches!(self.standing(&note.tenant, note.id), Some(Ok(_)));
                 takeovers < MOST_TAKEOVERS && !is_sent_again
             });
-            let Some(Note { tenant, file, id, wishes, bytes, token }) = note else {
+            if let Some(found) = &note
+                && self.is_outlived(found).await?
+            {
+                note = None;
+            }
+            let Some(Note { tenant, file, id, wishes, bytes, token, .. }) = note else {
                 blobs.delete_prefix(&folder).await.map_err(store_error)?;
                 continue;
             };
@@ -155,6 +163,19 @@ impl Registrar {
             });
         }
         Ok(())
+    }
+
+    async fn retirements(&self, tenant: &str, id: Digest) -> Result<u32, ApiError> {
+        let (leader, tenant) = (self.node.leader()?, tenant.to_owned());
+        let lives = leader.peek(move |driver| driver.core.ledger(|l| l.circuit_lives(&tenant)));
+        Ok(lives.await?.get(&id).map_or(0, |it| it.retirements))
+    }
+
+    /// Whether the tenant has retired the circuit since. A note stays if its leader could not delete it.
+    async fn is_outlived(&self, note: &Note) -> Result<bool, ApiError> {
+        let (leader, tenant, id) = (self.node.leader()?, note.tenant.clone(), note.id);
+        let is_retired = leader.peek(move |it| it.core.ledger(|l| l.is_retired(&tenant, id)));
+        Ok(is_retired.await? && note.retirements != Some(self.retirements(&note.tenant, id).await?))
     }
 
     /// Counts one more takeover, and brings the file to the local disk.

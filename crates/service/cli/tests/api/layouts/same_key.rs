@@ -1,0 +1,46 @@
+//! `register` and `keygen` make one key of the same file and options.
+
+use std::fs;
+
+use super::powers;
+use crate::bad_input::r1cs;
+use crate::service::{SMALL, Service, Shape};
+use shardproof_prover::Scheme;
+
+impl Service {
+    /// Registers the file, and returns its id. The key must be `keygen`'s.
+    fn register_as_keygen(&self, flags: &str) -> String {
+        let (folder, options) = (&self.folder, format!("--circuit file.r1cs {flags}"));
+        let service = format!("--url {} --token {}", self.cluster.urls()[0], self.token("alice"));
+        let info = folder.run(0, &format!("register --no-shards --key key {options} {service}"));
+        folder.run(0, &format!("keygen --srs srs --out keys {options}"));
+        let [ours, theirs] =
+            ["keys/verifying.key", "key"].map(|it| fs::read(folder.path(it)).unwrap());
+        assert!(ours == theirs, "the keys differ with `{flags}`");
+        fs::remove_dir_all(folder.path("keys")).unwrap();
+        info["id"].as_str().unwrap().into()
+    }
+}
+
+#[tokio::test]
+async fn another_registration_of_the_file_changes_no_key() {
+    let shape = Shape { log_gates: 12, scheme: Scheme::Powers, workers: 0, ..SMALL };
+    let service = Service::start(shape).await;
+    service.file("file.r1cs", &powers(20));
+    let first = service.register_as_keygen("--witnesses 8");
+    service.register_as_keygen("--layout least-gas");
+    service.register_as_keygen("--witnesses 4");
+    service.alice.retire(first.parse().unwrap()).await.unwrap();
+    assert_eq!(service.register_as_keygen("--witnesses 8"), first);
+}
+
+#[tokio::test]
+async fn the_layout_follows_the_scheme_and_size_of_the_services_setup() {
+    let service = Service::start(Shape { log_gates: 16, log_chunk: 13, workers: 0, ..SMALL }).await;
+    // Side by side, its best layout depends on the number of witnesses.
+    service.file("file.r1cs", &r1cs(40_000, 2_000));
+    service.register_as_keygen("--witnesses 32");
+    // Its plain rows are too many for the setup.
+    service.file("file.r1cs", &powers(23_000));
+    service.register_as_keygen("--layout least-gas");
+}
