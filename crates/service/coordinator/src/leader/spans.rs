@@ -71,7 +71,12 @@ impl Leader {
     pub async fn span_alone(&self, tenant: &str, span: u64, batch: u64) -> Result<()> {
         self.read_past(tenant).await?;
         self.read(tenant, move |l, t| l.may_plan(t, span, batch)).await?;
-        let (job, proof) = self.show_job(tenant, batch).await?;
+        let (job, proof) = match self.show_job(tenant, batch).await {
+            Err(_) if self.is_job_given_up(tenant, batch).await? => {
+                return self.refuse_given_up(tenant, batch).await;
+            }
+            job => job?,
+        };
         let Some((proof, statement)) = proof.zip(statement_of(&job)) else {
             return match job.state {
                 JobState::Proved => Ok(()),
@@ -80,12 +85,16 @@ impl Leader {
         };
         let Some(proof) = self.proof_unless_given_up(tenant, batch, statement, &proof).await?
         else {
-            self.pass_over(tenant, batch).await?;
-            let why = format!("spans pass over batch {batch}, whose proof was given up as lost");
-            return Err(ApiError::new(ErrorCode::Conflict, why));
+            return self.refuse_given_up(tenant, batch).await;
         };
         self.apply(tenant, move |l, t| l.adopt_span(t, span, batch, &proof)).await?;
         self.marked(Sealed::await_mark).await
+    }
+
+    async fn refuse_given_up(&self, tenant: &str, batch: u64) -> Result<()> {
+        self.pass_over(tenant, batch).await?;
+        let why = format!("spans pass over batch {batch}, which was given up as lost");
+        Err(ApiError::new(ErrorCode::Conflict, why))
     }
 
     /// A change that the ledger never refuses.

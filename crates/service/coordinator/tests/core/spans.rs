@@ -102,6 +102,27 @@ fn so_does_any_at_half_its_deadline_and_its_span_goes_on() {
 }
 
 #[test]
+fn a_span_makes_way_for_a_few_late_batches_but_not_for_many() {
+    for (late, makes_way) in [(2, true), (3, false)] {
+        let mut desk = Desk::only_spans(Limits { deadline: 12, ..Limits::default() });
+        for batch in 0..8 {
+            desk.ledger.at(if batch < late { 0 } else { 5 * SECOND });
+            desk.submit(batch);
+        }
+        let Desk { ledger, cut } = &mut desk;
+        let span = begin_copy(ledger, &cut.public, 8).unwrap();
+        let witness = Ok((slices(cut).repeat(8), Stored::Inline(Default::default())));
+        let copy =
+            FinishedUpload { public: cut.public.repeat(8), digest: Digest::default(), witness };
+        ledger.submit(&spans_of(TENANT), span, copy, &Prior::default()).unwrap();
+        desk.waiting_at(8 * SECOND);
+        assert!(desk.ledger.wants(span));
+        desk.waiting_at(9 * SECOND);
+        assert_eq!(desk.ledger.wants(span), !makes_way);
+    }
+}
+
+#[test]
 fn the_quota_holds_the_waiting_witnesses_and_one_copy_of_them() {
     let (mut desk, count) = Desk::full();
     assert_eq!(desk.refusal(count.into()).unwrap().code, ErrorCode::QueueFull);

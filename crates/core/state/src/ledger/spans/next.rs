@@ -119,8 +119,9 @@ impl Ledger {
             batches: SpanRange { first, last: first + count as u64 - 1 },
             can_grow,
         };
+        let is_pressed = tenant.live().any(|(_, batch, job)| self.is_pressed(name, batch, job));
         let mut parts = match self.ready(name, first) {
-            Some(part) if first <= tenant.next_batch => vec![part],
+            Some(part) if first <= tenant.next_batch && !is_pressed => vec![part],
             None if first < tenant.next_batch => return ready(1, false),
             _ => return NextSpan::Waiting { first },
         };

@@ -87,8 +87,19 @@ async fn spans_that_only_the_archive_knows_of_are_not_made_again() {
 
 #[tokio::test]
 async fn spans_wait_for_a_lost_batch_until_the_operator_gives_it_up() {
-    let service = Service::spanning(SHAPE, SpanMode::Off).await;
-    service.submit_each(0..4).await;
+    passes_over_a_lost_batch(SpanMode::Off).await;
+}
+
+#[tokio::test]
+async fn so_they_do_if_its_witness_is_kept_and_no_other_can_join_it() {
+    passes_over_a_lost_batch(SpanMode::Both).await;
+}
+
+async fn passes_over_a_lost_batch(at_first: SpanMode) {
+    let service = Service::spanning(SHAPE, at_first).await;
+    service.alice.skip(1).await.unwrap();
+    service.alice.skip(2).await.unwrap();
+    service.submit_each([0, 3]).await;
     service.proved(3, 3).await;
     service.await_archived("alice", 0).await;
     let (stopped, record) = (service.stop().await, format!("job/alice/{:020}", 0));
@@ -99,9 +110,9 @@ async fn spans_wait_for_a_lost_batch_until_the_operator_gives_it_up() {
     stopped.start().await;
     service.cluster.leader().await.unwrap();
     let on = service.call("alice", "PUT /v1/spans", r#"{"mode": "both", "from": 0}"#).await;
-    let leaving_out = service.call("alice", "PUT /v1/spans/0", r#"{"first": 1, "last": 1}"#).await;
-    assert_eq!((on.status, leaving_out.refusal()), (200, "503 unavailable".into()));
+    let alone = service.call("alice", "PUT /v1/spans/0", r#"{"first": 0, "last": 0}"#).await;
+    assert_eq!((on.status, alone.refusal()), (200, "503 unavailable".into()));
     blobs.put(&format!("given-up/archive/{record}/note"), "".into()).await.unwrap();
     service.span_until(4, "").await;
-    assert_eq!(service.spans_of(&service.alice).await, [[1], [2], [3]]);
+    assert_eq!(service.spans_of(&service.alice).await, [[3]]);
 }

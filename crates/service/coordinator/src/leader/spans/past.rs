@@ -72,6 +72,10 @@ impl Leader {
         }
     }
 
+    pub(super) async fn is_job_given_up(&self, tenant: &str, batch: u64) -> Result<bool> {
+        self.is_given_up(&[format!("archive/{}", key::job(tenant, batch))]).await
+    }
+
     async fn is_given_up(&self, blobs: &[String]) -> Result<bool> {
         let all = given_up(&self.shop.blobs).await.map_err(unavailable)?;
         let found = blobs.iter().find(|&blob| all.contains(blob));
@@ -84,9 +88,10 @@ impl Leader {
             job => job?,
         };
         let is_archived = matches!(job, Lookup::Archived(_));
-        let blob = [format!("archive/{}", key::job(tenant, batch))];
         match self.found(tenant, job).await {
-            Err(_) if is_archived && self.is_given_up(&blob).await? => Ok(Found::GivenUp),
+            Err(_) if is_archived && self.is_job_given_up(tenant, batch).await? => {
+                Ok(Found::GivenUp)
+            }
             job => Ok(Found::Job(job?.into())),
         }
     }
