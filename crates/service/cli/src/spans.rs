@@ -12,7 +12,7 @@ pub struct Rule {
 }
 
 #[derive(Debug, PartialEq, Eq)]
-pub enum Step {
+pub enum Due {
     Wait,
     Submit(SpanRange),
     /// Spans have reached `until`.
@@ -20,13 +20,13 @@ pub enum Step {
 }
 
 impl Rule {
-    pub fn step(self, next: NextSpan, ready: &[ReadyBatch]) -> Step {
+    pub fn step(self, next: NextSpan, ready: &[ReadyBatch]) -> Due {
         match next {
             NextSpan::Waiting { first }
             | NextSpan::Ready { batches: SpanRange { first, .. }, .. }
                 if first >= self.until =>
             {
-                Step::Stop
+                Due::Stop
             }
             NextSpan::Ready { batches: SpanRange { first, last }, can_grow } => {
                 let wanted = (first + u64::from(self.size)).min(self.until) - 1;
@@ -35,11 +35,11 @@ impl Rule {
                     (first..=last).contains(&it.batch) && it.waited_ms >= self.max_wait_ms
                 };
                 match !can_grow || last == wanted || ready.iter().any(is_late) {
-                    true => Step::Submit(SpanRange { first, last }),
-                    false => Step::Wait,
+                    true => Due::Submit(SpanRange { first, last }),
+                    false => Due::Wait,
                 }
             }
-            NextSpan::Off | NextSpan::UnderWay | NextSpan::Waiting { .. } => Step::Wait,
+            NextSpan::Off | NextSpan::UnderWay | NextSpan::Waiting { .. } => Due::Wait,
         }
     }
 }
@@ -59,15 +59,15 @@ mod tests {
             let ready = ReadyBatch { batch, circuit: Digest([0; 32]), witnesses: 2, waited_ms };
             rule.step(NextSpan::Ready { batches: up_to(last), can_grow }, &[ready])
         };
-        assert_eq!(step(RULE, 7, true, (6, 999)), Step::Wait);
-        assert_eq!(step(RULE, 7, true, (9, 1000)), Step::Wait);
-        assert_eq!(step(RULE, 7, true, (6, 1000)), Step::Submit(up_to(7)));
-        assert_eq!(step(RULE, 6, false, (6, 0)), Step::Submit(up_to(6)));
-        assert_eq!(step(RULE, 8, true, (6, 0)), Step::Submit(up_to(8)));
-        assert_eq!(step(RULE, 19, true, (6, 0)), Step::Submit(up_to(8)));
-        assert_eq!(step(Rule { until: 7, ..RULE }, 19, true, (6, 0)), Step::Submit(up_to(6)));
-        assert_eq!(step(Rule { until: 5, ..RULE }, 19, true, (6, 0)), Step::Stop);
+        assert_eq!(step(RULE, 7, true, (6, 999)), Due::Wait);
+        assert_eq!(step(RULE, 7, true, (9, 1000)), Due::Wait);
+        assert_eq!(step(RULE, 7, true, (6, 1000)), Due::Submit(up_to(7)));
+        assert_eq!(step(RULE, 6, false, (6, 0)), Due::Submit(up_to(6)));
+        assert_eq!(step(RULE, 8, true, (6, 0)), Due::Submit(up_to(8)));
+        assert_eq!(step(RULE, 19, true, (6, 0)), Due::Submit(up_to(8)));
+        assert_eq!(step(Rule { until: 7, ..RULE }, 19, true, (6, 0)), Due::Submit(up_to(6)));
+        assert_eq!(step(Rule { until: 5, ..RULE }, 19, true, (6, 0)), Due::Stop);
         let waiting = |until| Rule { until, ..RULE }.step(NextSpan::Waiting { first: 5 }, &[]);
-        assert_eq!([5, 6].map(waiting), [Step::Stop, Step::Wait]);
+        assert_eq!([5, 6].map(waiting), [Due::Stop, Due::Wait]);
     }
 }

@@ -11,7 +11,7 @@ use shardproof_protocol::api::{
 
 use crate::output::{Outcome, Output};
 use crate::service::Service;
-use crate::spans::{Rule, Step};
+use crate::spans::{Due, Rule};
 
 const PERIOD: Duration = Duration::from_millis(250);
 
@@ -119,9 +119,9 @@ impl Spanner {
         }
         match self.rule.step(state.next, &state.ready) {
             _ if state.next_batch >= self.rule.until => Ok(Some(Outcome::Yes)),
-            Step::Stop => Ok(Some(Outcome::Yes)),
-            Step::Wait => Ok(None),
-            Step::Submit(batches) => self.submit(&state, batches).await,
+            Due::Stop => Ok(Some(Outcome::Yes)),
+            Due::Wait => Ok(None),
+            Due::Submit(batches) => self.submit(&state, batches).await,
         }
     }
 
