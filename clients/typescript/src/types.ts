@@ -303,6 +303,15 @@ export interface components {
              */
             witnesses?: number | null;
         };
+        /** @description What decides the keys that a tenant's file would get. */
+        KeyMaking: {
+            /** @description Those of them that were first registered in a store of format 8 or earlier. */
+            inherited: string[];
+            /** @description Every id that the tenant has, retired or not. Each keeps its keys. */
+            registered: string[];
+            /** @description The first is the default. */
+            setups: components["schemas"]["SetupInfo"][];
+        };
         /** @description A histogram of durations. */
         Latency: {
             /**
@@ -683,6 +692,16 @@ export interface components {
             /** @description Whose tickets they are. */
             worker: string;
         };
+        /** @description A setup that the service makes keys from. */
+        SetupInfo: {
+            /**
+             * Format: int32
+             * @description The logarithm of the most rows that it serves.
+             */
+            log_rows: number;
+            /** @description `pst`, or `powers` of tau. */
+            scheme: string;
+        };
         /** @description A receipt, with the service's signature. */
         SignedReceipt: {
             /** @description The BLAKE3 hash of the text that is signed. The next receipt has it as `previous`. */
@@ -1049,6 +1068,7 @@ export type Grant = components['schemas']['Grant'];
 export type JobList = components['schemas']['JobList'];
 export type JobState = components['schemas']['JobState'];
 export type JobStatus = components['schemas']['JobStatus'];
+export type KeyMaking = components['schemas']['KeyMaking'];
 export type Latency = components['schemas']['Latency'];
 export type LatestSpan = components['schemas']['LatestSpan'];
 export type NewUpload = components['schemas']['NewUpload'];
@@ -1065,6 +1085,7 @@ export type Receipt = components['schemas']['Receipt'];
 export type ReceiptLine = components['schemas']['ReceiptLine'];
 export type Registration = components['schemas']['Registration'];
 export type Revocation = components['schemas']['Revocation'];
+export type SetupInfo = components['schemas']['SetupInfo'];
 export type SignedReceipt = components['schemas']['SignedReceipt'];
 export type SliceName = components['schemas']['SliceName'];
 export type SlicedSubmission = components['schemas']['SlicedSubmission'];

@@ -610,6 +610,21 @@ class Revocation(TypedDict, closed=True):
     """
 
 
+class SetupInfo(TypedDict):
+    """
+    A setup that the service makes keys from.
+    """
+
+    log_rows: int
+    """
+    The logarithm of the most rows that it serves.
+    """
+    scheme: str
+    """
+    `pst`, or `powers` of tau.
+    """
+
+
 class SliceName(TypedDict):
     """
     One chunk's part of one witness.
@@ -1109,6 +1124,25 @@ class JobStatus(TypedDict):
     witnesses: NotRequired[int | None]
     """
     How many witnesses the statement has.
+    """
+
+
+class KeyMaking(TypedDict):
+    """
+    What decides the keys that a tenant's file would get.
+    """
+
+    inherited: list[str]
+    """
+    Those of them that were first registered in a store of format 8 or earlier.
+    """
+    registered: list[str]
+    """
+    Every id that the tenant has, retired or not. Each keeps its keys.
+    """
+    setups: list[SetupInfo]
+    """
+    The first is the default.
     """
 
 
