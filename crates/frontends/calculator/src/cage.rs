@@ -200,7 +200,7 @@ fn die_first() -> io::Result<()> {
 
 /// Leaves this thread its open pipes, its own memory and the handling of traps.
 #[cfg(target_os = "linux")]
-fn lock() -> wasmtime::Result<()> {
+pub(crate) fn lock() -> wasmtime::Result<()> {
     use libc::*;
     use seccompiler::{BpfProgram, SeccompAction, SeccompFilter, SeccompRule, apply_filter};
     use seccompiler::{SeccompCmpArgLen::Dword, SeccompCmpOp, SeccompCondition};
@@ -210,7 +210,7 @@ fn lock() -> wasmtime::Result<()> {
         // For the image of a calculator's memory.
         &[SYS_memfd_create, SYS_ftruncate, SYS_lseek],
         &[SYS_rt_sigaction, SYS_rt_sigprocmask, SYS_rt_sigreturn, SYS_sigaltstack],
-        &[SYS_futex, SYS_membarrier, SYS_getrandom, SYS_clock_gettime],
+        &[SYS_futex, SYS_sched_yield, SYS_membarrier, SYS_getrandom, SYS_clock_gettime],
     ];
     // That image is sealed. Other commands of `fcntl` could send a signal to another process.
     let sealing = SeccompCondition::new(1, Dword, SeccompCmpOp::Eq, F_ADD_SEALS as u64)?;
@@ -225,7 +225,7 @@ fn lock() -> wasmtime::Result<()> {
 
 /// Only Linux has seccomp.
 #[cfg(not(target_os = "linux"))]
-fn lock() -> wasmtime::Result<()> {
+pub(crate) fn lock() -> wasmtime::Result<()> {
     Ok(())
 }
 

@@ -6,6 +6,7 @@
 use std::io::{self, Read, Write};
 use std::os::unix::process::ExitStatusExt;
 use std::process::{Child, Command, ExitCode, Output, Stdio};
+use std::sync::LazyLock;
 
 use wasmtime::Module;
 
@@ -33,6 +34,12 @@ pub(crate) struct MachineCode(pub Vec<u8>);
 /// Does the work of [`Caged`](crate::Caged), if that has started this process.
 pub fn serve_as_child() -> Option<ExitCode> {
     let compile = || -> wasmtime::Result<_> {
+        // No thread can be started behind the lock.
+        LazyLock::force(&ENGINE);
+        rayon::broadcast(|_| cage::lock())
+            .into_iter()
+            .chain([cage::lock()])
+            .try_for_each(|it| it)?;
         let (mut wasm, mut out) = (Vec::new(), io::stdout());
         io::stdin().read_to_end(&mut wasm)?;
         let wasm = crate::shortcuts::add(&wasm).unwrap_or(wasm);

@@ -58,7 +58,8 @@ impl OwnCalculator {
     /// The same for the content of a .wasm file. It never runs outside the sandbox.
     pub fn compile(wasm: &[u8], witness_len: u32, cache: Option<&Path>) -> Result<Self, Error> {
         let calculator = match cache {
-            Some(folder) => Calculator::compile_once(wasm, folder)?,
+            // In a folder of its own, which is made private whatever the umask.
+            Some(cache) => Calculator::compile_once(wasm, &cache.join("compiled"))?,
             None => Calculator::compile(wasm)?,
         };
         calculator.check_len(witness_len)?;

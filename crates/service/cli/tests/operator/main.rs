@@ -4,6 +4,7 @@ mod autoscale;
 mod cells;
 #[path = "../common/mod.rs"]
 mod common;
+mod compiler;
 mod credentials;
 mod dashboard;
 mod draining;
