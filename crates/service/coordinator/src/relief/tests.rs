@@ -63,6 +63,7 @@ async fn handover(leader: Fitness, standby: impl Fn(u64) -> Fitness) -> Option<u
     });
     let fitness = || std::future::ready(Some(standby(began.elapsed().as_secs())));
     tokio::select! {
+        biased;
         _ = plead(&store, &store, plights) => Some(began.elapsed().as_secs()),
         _ = timeout(Duration::from_secs(3600), answer(&store, &vitals, fitness)) => None,
     }
