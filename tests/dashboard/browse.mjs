@@ -137,6 +137,28 @@ async function fitsAThousandWorkers(page) {
   await page.unrouteAll({ behavior: "wait" });
 }
 
+/** On made-up data: a restore has put a verdict in a span, which it has also lost, in the real one's place. */
+async function followsARestore(page) {
+  await page.route("**/v1/verdicts?*", async (route) => {
+    const response = await route.fetch();
+    const other = (verdict) => ({ ...verdict, tenant: `${verdict.tenant}.spans`, evidence: "0".repeat(64) });
+    await route.fulfill({ response, json: (await response.json()).map(other) });
+  });
+  await page.sees("#verdicts", ".spans");
+  const [answer] = await Promise.all([page.waitForResponse(/batches\/\d+\?.*spans/), page.click("#verdicts .link")]);
+  assert.equal(answer.status(), 404);
+  await page.sees("#follow", "Following live");
+  await page.unrouteAll({ behavior: "wait" });
+}
+
+async function passesAStandbyThatLacksTheToken() {
+  const page = await open(`${follower}/dashboard`);
+  await page.route(`${follower}/v1/**`, (route) => route.fulfill({ status: 401, json: { code: "unauthenticated" } }));
+  await page.goto(`${follower}/dashboard#token=${token}&also=${leader}`);
+  await page.sees("#leader.good");
+  await page.close();
+}
+
 async function followsTheLeader(page) {
   await page.click("#follow");
   cue("kill leader");
@@ -162,9 +184,10 @@ async function showsAStraggler(page) {
 
 try {
   await signsIn();
+  await passesAStandbyThatLacksTheToken();
   // Served by the leader, which will be killed, and told of the others by its address.
   const page = await open(`${leader}/dashboard${new URL(address).hash}&also=${coordinators[0]}`);
-  for (const scene of [showsJobs, showsALie, comparesCoresAndTimes, keepsAHeldBatchInView, fitsAThousandWorkers, followsTheLeader, showsAStraggler]) await scene(page);
+  for (const scene of [showsJobs, showsALie, followsARestore, comparesCoresAndTimes, keepsAHeldBatchInView, fitsAThousandWorkers, followsTheLeader, showsAStraggler]) await scene(page);
 } finally {
   await browser.close();
   if (complaints.length) console.error(complaints);

@@ -10,12 +10,15 @@ import { showVerdicts } from "./verdicts.js";
 
 const PERIOD_MS = 400;
 const FLEET_PERIOD_MS = 1500;
+/** A restore may replace verdicts and leave their count as it was. */
+const VERDICT_PERIOD_MS = 5000;
 /** A full queue and the recent batches before it. */
 const JOBS = 100;
 
-const verdicts = [];
-/** For each cell, the number of its next verdict. */
-const nextVerdict = [];
+/** The verdicts of each cell. */
+const feeds = [];
+/** The count of verdicts when they were last read, and when that was. */
+let feedsRead = { count: 0, at: 0 };
 let fleet = { workers: [], at: -Infinity };
 /** The job that the operator chose. Without one, the timeline follows the work. */
 let pinned = null;
@@ -36,21 +39,41 @@ function mostTelling(jobs) {
   return proving[0] ?? ended.sort((a, b) => b.finished_at - a.finished_at)[0];
 }
 
+/** A verdict in a span names the tenant NAME.spans. */
+const whose = (job) => `tenant=${job.tenant.replace(/\.spans$/, "&spans=true")}`;
+
+/** A restore may have lost it. */
+async function readPinned() {
+  try {
+    return await read(`/v1/batches/${pinned.batch}?${whose(pinned)}`);
+  } catch (error) {
+    if (error.cause !== "not_found") throw error;
+    pinned = null;
+  }
+}
+
 async function spansOf(job, overview) {
-  const path = `/v1/batches/${job.batch}/timeline?tenant=${job.tenant}`;
+  const path = `/v1/batches/${job.batch}/timeline?${whose(job)}`;
   const version = [path, job.finished_at, overview.epoch, overview.verdicts].join();
   if (isLive(job) || version !== timeline.version) timeline = { version, ...(await read(path)) };
   return timeline.spans;
 }
 
-async function readVerdicts(cells) {
-  for (const { cell } of cells) {
-    for (const verdict of await read(`/v1/verdicts?cell=${cell}&from=${nextVerdict[cell] ?? 0}`)) {
-      verdicts.push(verdict);
-      nextVerdict[cell] = verdict.number + 1;
-    }
+/** Reads the last known verdict again. If a restore has lost that, the feed is read from its start. */
+async function readFeed(cell) {
+  const last = feeds[cell]?.at(-1);
+  const news = await read(`/v1/verdicts?cell=${cell}&from=${last?.number ?? 0}`);
+  if (last && news[0]?.evidence !== last.evidence) feeds[cell] = [];
+  else feeds[cell] = (feeds[cell] ?? []).slice(0, -1).concat(news);
+  if (feeds[cell].at(-1)?.number !== last?.number) await readFeed(cell);
+}
+
+async function readVerdicts(cells, count) {
+  if (count !== feedsRead.count || (count && performance.now() > feedsRead.at + VERDICT_PERIOD_MS)) {
+    for (const { cell, leader } of cells) if (leader) await readFeed(cell);
+    feedsRead = { count, at: performance.now() };
   }
-  verdicts.sort((a, b) => a.at - b.at);
+  return feeds.flat().sort((a, b) => a.at - b.at);
 }
 
 function leadership(cells, epoch) {
@@ -66,9 +89,9 @@ async function refresh() {
   const jobsOf = async (name) => ({ name, ...(await read(`/v1/batches?tenant=${name}&limit=${JOBS}`)) });
   const tenants = await Promise.all(names.map(jobsOf));
   const jobs = tenants.flatMap((tenant) => tenant.jobs);
-  const shown = pinned ? await read(`/v1/batches/${pinned.batch}?tenant=${pinned.tenant}`) : mostTelling(jobs);
+  const shown = (pinned && (await readPinned())) ?? mostTelling(jobs);
   const spans = shown ? await spansOf(shown, overview) : [];
-  if (verdicts.length < overview.verdicts) await readVerdicts(cells);
+  const verdicts = await readVerdicts(cells, overview.verdicts);
   if (performance.now() > fleet.at + FLEET_PERIOD_MS) {
     const [workers, capacity] = await Promise.all(["/v1/workers", "/v1/capacity"].map(read));
     fleet = { workers, capacity, at: performance.now() };

@@ -30,7 +30,7 @@ async function call(path, timeout) {
   const headers = { Authorization: `Bearer ${access.token}` };
   const untried = [...access.urls];
   const tried = new Set();
-  let trouble = "no coordinator answers";
+  const refusals = [];
   while (untried.length) {
     const url = untried.shift();
     if (tried.has(url)) continue;
@@ -43,13 +43,14 @@ async function call(path, timeout) {
     }
     const refusal = await response?.json().catch(() => null);
     if (!refusal) continue;
-    if (["unauthenticated", "forbidden"].includes(refusal.code)) {
-      throw new Unauthorized("That is not an operator's token.");
-    }
     if (refusal.leader) untried.unshift(refusal.leader.replace(/\/$/, ""));
-    trouble = refusal.message;
+    refusals.push(refusal);
   }
-  throw new Error(trouble);
+  // One coordinator's tenants file may be behind the others'.
+  const trouble = refusals.findLast(({ code }) => !["unauthenticated", "forbidden"].includes(code));
+  if (refusals.length && !trouble) throw new Unauthorized("That is not an operator's token.");
+  const { message, code } = refusals.find(({ code }) => code === "not_found") ?? trouble ?? {};
+  throw new Error(message ?? "no coordinator answers", { cause: code });
 }
 
 export const read = async (path) => (await call(path, TIMEOUT_MS)).json();

@@ -8,7 +8,7 @@ const MINUTE = 60e3;
 let version = null;
 
 export function showVerdicts(verdicts, now, choose) {
-  const latest = `${verdicts.length} ${Math.floor(now / MINUTE)}`;
+  const latest = `${verdicts.length} ${verdicts.at(-1)?.evidence} ${Math.floor(now / MINUTE)}`;
   if (latest === version) return;
   version = latest;
   const ago = (ms) => (ms < 2 * MINUTE ? "just now" : `${duration(ms - (ms % MINUTE))} ago`);
