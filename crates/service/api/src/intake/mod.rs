@@ -167,7 +167,8 @@ impl Intake {
     pub async fn watch_disk(&self) -> Infallible {
         loop {
             tokio::time::sleep(Duration::from_secs(1)).await;
-            let spools = self.spools.clone();
+            let (spools, keys) = (self.spools.clone(), self.node.key_blobs().clone());
+            blocking(move || keys.shrink_cache()).await;
             let is_full = self.node.metadata.has_standbys()
                 && self.node.leader().is_ok()
                 && blocking(move || spools.check_room().is_err()).await;

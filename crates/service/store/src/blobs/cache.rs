@@ -13,7 +13,11 @@ use bytes::Bytes;
 use lru::LruCache;
 use tokio::task::spawn_blocking;
 
+use super::Blobs;
 use crate::Error;
+
+/// Twice the room below which a leader makes way.
+const SPARE_BYTES: u64 = 128 << 20;
 
 pub(super) struct Cache {
     dir: PathBuf,
@@ -40,6 +44,7 @@ impl Cache {
                 cache.admit(entry.path(), entry.metadata()?.len());
             }
         }
+        cache.shrink(cache.free_bytes());
         Ok(cache)
     }
 
@@ -106,17 +111,29 @@ impl Cache {
             return Ok(());
         }
         // Admitted only when it is whole, or a reader would take it for damaged.
-        let written = fs::write(file, bytes);
+        fs::write(file, bytes).inspect_err(|_| self.forget(file))?;
         self.admit(file.to_owned(), size);
-        written
+        self.shrink(self.free_bytes());
+        Ok(())
     }
 
     fn admit(&self, file: PathBuf, size: u64) {
-        let mut evicted = Vec::new();
         let mut index = self.index.lock().expect("no holder panics");
         let replaced = index.sizes.put(file, size).unwrap_or(0);
         index.bytes = index.bytes + size - replaced;
-        while index.bytes > self.max_bytes
+    }
+
+    fn free_bytes(&self) -> u64 {
+        let disk = rustix::fs::statvfs(&self.dir).ok().filter(|disk| disk.f_blocks > 0);
+        disk.map_or(u64::MAX, |disk| disk.f_bavail.saturating_mul(disk.f_frsize))
+    }
+
+    /// All of it can be fetched again, so it takes at most half of the room that it could.
+    fn shrink(&self, free_bytes: u64) {
+        let mut evicted = Vec::new();
+        let mut index = self.index.lock().expect("no holder panics");
+        let room = free_bytes.saturating_add(index.bytes).saturating_sub(SPARE_BYTES);
+        while index.bytes > self.max_bytes.min(room / 2)
             && let Some((file, size)) = index.sizes.pop_lru()
         {
             index.bytes -= size;
@@ -126,5 +143,31 @@ impl Cache {
         for file in evicted {
             let _ = fs::remove_file(file);
         }
+    }
+}
+
+impl Blobs {
+    /// Has the cache give room back, if other files have filled its disk. It blocks.
+    pub fn shrink_cache(&self) {
+        self.cache.iter().for_each(|cache| cache.shrink(cache.free_bytes()));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn it_gives_way_on_a_full_disk_and_keeps_no_failed_write() {
+        let dir = tempfile::tempdir().unwrap();
+        let cache = Cache::open(dir.path().into(), u64::MAX).unwrap();
+        let keys = ["a", "b", "c", "d"];
+        keys.iter().for_each(|key| cache.write(&cache.file(key), &[0; 10]).unwrap());
+        for (free, kept) in [(SPARE_BYTES + 40, 4), (SPARE_BYTES, 2), (0, 0)] {
+            cache.shrink(free);
+            assert_eq!(fs::read_dir(&dir).unwrap().count(), kept);
+        }
+        drop(dir);
+        assert!(cache.write(&cache.file("e"), &[0]).is_err() && cache.whole_file("e").is_none());
     }
 }
