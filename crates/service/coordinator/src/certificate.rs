@@ -1,9 +1,9 @@
 //! The coordinator's certificate, for workers and for the API alike. It follows its files.
 
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use rustls::crypto::aws_lc_rs::default_provider;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
@@ -24,14 +24,24 @@ struct Loaded {
 }
 
 impl Certificate {
-    /// Both files are PEM, and the key must be the certificate's.
+    /// Both files are PEM, and the key must be the certificate's. One that is not valid now
+    /// replaces no other. The first is taken all the same, so that `doctor` can name its expiry.
     pub fn open(chain: &Path, key: &Path) -> Result<Self> {
-        let parse = |[chain, key]: &[Vec<u8>; 2]| {
+        let first = OnceLock::new();
+        let parse = move |[chain, key]: &[Vec<u8>; 2]| {
             let chain: Vec<_> = CertificateDer::pem_slice_iter(chain).collect::<Result<_, _>>()?;
             let key = PrivateKeyDer::from_pem_slice(key)?;
             let key = Arc::new(CertifiedKey::from_der(chain, key, &default_provider())?);
             let (_, parsed) = x509_parser::parse_x509_certificate(key.end_entity_cert()?)?;
-            let expiry = parsed.validity().not_after.timestamp();
+            let life = parsed.validity();
+            let is_first = first.set(()).is_ok();
+            ensure!(
+                is_first || life.is_valid(),
+                "it is valid only from {} to {}",
+                life.not_before,
+                life.not_after
+            );
+            let expiry = life.not_after.timestamp();
             Ok(Loaded { key, expiry })
         };
         Reloading::start([chain, key], parse).map(Self)

@@ -35,6 +35,7 @@ impl<T: Send + Sync + 'static> Reloading<T> {
         let first = parse(&seen).with_context(|| format!("cannot use {names}"))?;
         let (latest, receiver) = watch::channel(Arc::new(first));
         std::thread::spawn(move || {
+            let mut is_sound = true;
             while !latest.is_closed() {
                 std::thread::sleep(PERIOD);
                 let now = read(&paths);
@@ -43,14 +44,19 @@ impl<T: Send + Sync + 'static> Reloading<T> {
                     continue;
                 }
                 let bytes = now.as_ref().cloned().unwrap_or([const { Vec::new() }; N]);
-                if std::mem::replace(&mut seen, bytes) == seen {
+                let is_new = std::mem::replace(&mut seen, bytes) != seen;
+                // A certificate that was refused may have become valid.
+                if is_sound && !is_new {
                     continue;
                 }
-                match now.and_then(|bytes| parse(&bytes)) {
+                let parsed = now.and_then(|bytes| parse(&bytes));
+                is_sound = parsed.is_ok();
+                match parsed {
                     Ok(value) => {
                         latest.send_replace(Arc::new(value));
                         tracing::info!("reloaded {names}");
                     }
+                    Err(_) if !is_new => {}
                     Err(error) => {
                         let last = latest.borrow().clone();
                         if let Some(value) = salvage(&last, &seen) {

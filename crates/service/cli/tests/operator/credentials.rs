@@ -137,6 +137,26 @@ async fn a_mistake_elsewhere_in_the_file_keeps_no_token_alive() {
     assert_eq!(get(coordinator, "/v1/workers", &operator).await.0, 200);
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn no_certificate_that_nobody_can_accept_replaces_a_valid_one() {
+    let rig = Rig::start(1, "", None).await;
+    for hosts in ["127.0.0.1:7401", "https://localhost", "localhost,"] {
+        rig.folder.run(2, &format!("certify --dir config --hosts {hosts}"));
+    }
+    let shell = |words: &str| {
+        let mut shell = Command::new("sh");
+        shell.args(["-c", words, env!("CARGO_BIN_EXE_shardproof")]);
+        assert!(shell.current_dir(rig.folder.path("config")).status().unwrap().success());
+    };
+    shell(r#""$0" certify --dir . --hosts "localhost, 127.0.0.1""#);
+    until("a reload", async || log(&rig).matches("reloaded").count() >= 2).await;
+    shell("openssl x509 -in coordinator.pem -signkey coordinator.key -days 0 -out old && sleep 2");
+    shell("mv old coordinator.pem");
+    until("a complaint", async || log(&rig).contains("is valid only")).await;
+    rig.cluster.fleet.workers().iter().for_each(|worker| worker.process.restart().unwrap());
+    rig.prove().await;
+}
+
 #[test]
 fn plain_http_beyond_loopback_must_be_asked_for() {
     let folder = crate::common::Folder::new();
