@@ -160,17 +160,18 @@ impl Scaler {
     }
 
     /// Takes one reading of the service. `idle` are those of [`Self::draining`] that it has just
-    /// drained, and found to have no work.
+    /// drained, and found to have no work. Without that answer a cell may be away, and any
+    /// machine that is missed may be at work there.
     pub fn decide(
         &mut self,
         now: Duration,
         capacity: &Capacity,
-        idle: &BTreeSet<Address>,
+        idle: Option<&BTreeSet<Address>>,
     ) -> Vec<Order> {
         if capacity.confidence == Confidence::Gathering && !self.machines.is_empty() {
             return Vec::new();
         }
-        self.call_roll(now, capacity);
+        self.call_roll(now, capacity, idle.is_some());
         self.count_others(capacity);
         let is_settled = capacity.confidence == Confidence::Settled;
         if is_settled {
@@ -180,7 +181,7 @@ impl Scaler {
         let [wanted, kept] =
             [Duration::ZERO, STEADY].map(|present| self.machines_for(cores, present));
         self.take_back(wanted);
-        let mut orders = self.stop(now, idle);
+        let mut orders = self.stop(now, idle.unwrap_or(&BTreeSet::new()));
         // A leader that is still learning may only have missed some of the load.
         self.release(if is_settled { kept } else { self.bounds.most }, capacity);
 
@@ -227,7 +228,7 @@ impl Scaler {
         self.machines.iter().filter(move |(_, it)| is(it)).map(|(address, _)| *address)
     }
 
-    fn call_roll(&mut self, now: Duration, capacity: &Capacity) {
+    fn call_roll(&mut self, now: Duration, capacity: &Capacity, has_all_cells: bool) {
         let ready = BTreeSet::from_iter(capacity.workers.iter().map(|worker| worker.address));
         for (address, Machine { phase, .. }) in &mut self.machines {
             let until = Some(now + LOST);
@@ -236,11 +237,12 @@ impl Scaler {
                     self.no_shows = Backoff::default();
                     Phase::Working { absent: Duration::ZERO }
                 }
-                (Phase::Starting { until: due }, false) if now >= due => {
+                (Phase::Starting { until: due }, false) if has_all_cells && now >= due => {
                     self.no_shows.failed(now);
                     Phase::Draining { until }
                 }
                 (Phase::Working { .. }, true) => Phase::Working { absent: Duration::ZERO },
+                (Phase::Working { absent }, false) if !has_all_cells && absent >= MISSED => *phase,
                 (Phase::Working { absent }, false) if absent >= LOST => Phase::Draining { until },
                 (Phase::Working { absent }, false) => {
                     Phase::Working { absent: absent + Self::PERIOD }

@@ -11,13 +11,13 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use shardproof_capacity::{Bounds, Order, Scaler};
 use shardproof_client::{Client, Error};
-use shardproof_protocol::api::{Capacity, Drain, ErrorCode};
+use shardproof_protocol::api::{Capacity, Confidence, Drain, ErrorCode};
 use shardproof_protocol::{Address, Identity, KeyFile};
 use shardproof_worker::IDENTITY_FILE;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, MissedTickBehavior, interval, timeout};
 
 /// Whoever has machines to rent.
 pub trait Provider {
@@ -107,10 +107,12 @@ pub async fn follow(
         };
         (order, worker, outcome)
     };
-    let mut said = None;
+    let (mut said, mut periods) = (None, interval(Scaler::PERIOD));
+    periods.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
         let draining = scaler.draining();
-        let mut reading = std::pin::pin!(read(client, &mut drained, draining));
+        let mut reading =
+            std::pin::pin!(periods.tick().then(|_| read(client, &mut drained, draining)));
         let reading = loop {
             tokio::select! {
                 reading = &mut reading => break reading,
@@ -128,7 +130,7 @@ pub async fn follow(
                 continue;
             }
         };
-        for order in scaler.decide(began.elapsed(), &capacity, &idle) {
+        for order in scaler.decide(began.elapsed(), &capacity, idle.as_ref()) {
             let worker = match order {
                 Order::Stop(worker) => Ok(worker),
                 Order::Start => machines.add().inspect(|&it| scaler.starting(began.elapsed(), it)),
@@ -138,31 +140,43 @@ pub async fn follow(
                 Err(error) => tracing::error!("cannot record a new machine: {error:#}"),
             }
         }
-        let now @ (wanted_cores, present_cores, machines) =
-            (capacity.wanted_cores, capacity.present_cores, scaler.machines());
+        let now @ (wanted_cores, present_cores, machines, all_cells_answer) =
+            (capacity.wanted_cores, capacity.present_cores, scaler.machines(), idle.is_some());
         if said.replace(now) != Some(now) {
-            tracing::info!(wanted_cores, present_cores, machines, "following demand");
+            tracing::info!(
+                wanted_cores,
+                present_cores,
+                machines,
+                all_cells_answer,
+                "following demand"
+            );
         }
     }
 }
 
-/// Waits for one period. The idle workers are read last, so that they are stopped at once.
+/// The idle workers are read last, so that they are stopped at once. They are `None` if a cell may be
+/// away: drains then fail, which must not keep the other cells from getting machines.
 async fn read(
     client: &Client,
     drained: &mut BTreeSet<Address>,
     workers: BTreeSet<Address>,
-) -> Result<(Capacity, BTreeSet<Address>), Error> {
-    let back = &*drained - &workers;
-    sleep(Scaler::PERIOD).await;
-    if !back.is_empty() {
-        client.drain(&Drain { workers: back, seconds: 0 }).await?;
+) -> Result<(Capacity, Option<BTreeSet<Address>>), Error> {
+    let back = Drain { workers: &*drained - &workers, seconds: 0 };
+    if !back.workers.is_empty()
+        && let Ok(Ok(_)) = timeout(Scaler::PERIOD, client.drain(&back)).await
+    {
+        drained.clear();
     }
     let capacity = client.capacity().await?;
-    drained.clone_from(&workers);
-    if workers.is_empty() {
-        return Ok((capacity, workers));
+    drained.extend(&workers);
+    let has_all_cells = capacity.confidence == Confidence::Settled;
+    if has_all_cells && workers.is_empty() {
+        return Ok((capacity, Some(workers)));
     }
-    Ok((capacity, client.drain(&Drain { workers, seconds: Scaler::DRAIN_SECONDS }).await?.idle))
+    let patience = Scaler::PERIOD * if has_all_cells { 10 } else { 1 };
+    let drain = Drain { workers, seconds: Scaler::DRAIN_SECONDS };
+    let answer = timeout(patience, client.drain(&drain)).await.ok().and_then(Result::ok);
+    Ok((capacity, answer.map(|it| it.idle)))
 }
 
 fn settle(

@@ -58,6 +58,23 @@ fn a_restart_a_new_leader_or_an_outage_of_the_service_stops_no_machine() {
 }
 
 #[test]
+fn the_machines_of_a_cell_that_is_away_are_replaced_but_not_given_up() {
+    for most in [3, 6] {
+        let mut world = World::new(most, 0);
+        world.bounds.least = 3;
+        world.restart_scaler();
+        world.run(200);
+        let before = world.ready();
+        world.is_cell_away = true;
+        world.run(400);
+        world.is_cell_away = false;
+        assert!(before.iter().all(|it| world.ready().contains(it)));
+        world.run(100);
+        assert_eq!((world.starts, world.ready().len()), (most as u64, 3));
+    }
+}
+
+#[test]
 fn dead_machines_are_replaced_within_seconds_and_then_stopped() {
     let mut world = busy_world(500);
     let starts = world.starts;

@@ -57,6 +57,8 @@ pub struct World {
     pub others: Vec<ReadyWorker>,
     /// The scaler cannot reach the service.
     pub is_cut_off: bool,
+    /// The cell in which all workers are does not answer the scaler, and another does.
+    pub is_cell_away: bool,
     pub billed: f64,
     pub slowest: u64,
     pub starts: u64,
@@ -80,6 +82,7 @@ impl World {
             machines: BTreeMap::new(),
             others: Vec::new(),
             is_cut_off: false,
+            is_cell_away: false,
             billed: 0.0,
             slowest: 0,
             starts: 0,
@@ -195,17 +198,20 @@ impl World {
             cores: CORES,
             proven: true,
         });
-        let capacity = Capacity {
+        let mut capacity = Capacity {
             wanted_cores: self.wanted(),
             present_cores: 0,
             confidence: self.forecast.confidence(Duration::from_secs(self.now)),
             workers: own.chain(self.others.clone()).collect(),
             tenants: Vec::new(),
         };
+        if self.is_cell_away {
+            capacity = Capacity { workers: Vec::new(), ..capacity }.with([None]);
+        }
         let idle =
             BTreeSet::from_iter(self.scaler.draining().into_iter().filter(|it| !self.is_busy(it)));
         let clock = Duration::from_secs(self.now - self.scaler_began);
-        for order in self.scaler.decide(clock, &capacity, &idle) {
+        for order in self.scaler.decide(clock, &capacity, (!self.is_cell_away).then_some(&idle)) {
             match order {
                 Order::Start => self.start(clock),
                 Order::Stop(address) => {

@@ -9,6 +9,8 @@ use shardproof_client::Client;
 use shardproof_lab::cluster::{Role, Worker};
 use shardproof_lab::operator::await_workers;
 use shardproof_lab::process::{Launch, Process};
+use shardproof_lab::scratch::Scratch;
+use shardproof_local::stores::Stores;
 use shardproof_protocol::api::{Drain, ErrorCode, JobState};
 use shardproof_protocol::{Address, Identity, KeyFile};
 
@@ -133,6 +135,28 @@ async fn no_start_of_an_earlier_autoscaler_outlives_its_machines_stop() {
     provider.fails("answers", false);
     tokio::time::sleep(std::time::Duration::from_secs(2)).await;
     assert_eq!(provider.listed("rented"), BTreeSet::new());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_machine_is_started_beside_a_draining_one_while_a_cell_is_away() {
+    let mut apart = Scratch::new();
+    apart.await_room_for_stores().await;
+    let own = Stores::start(&apart.path().join("stores")).await.unwrap();
+    let file = apart.path().join("cells.toml");
+    fs::write(&file, format!("[1]\netcd = {:?}", own.config().etcd)).unwrap();
+    let service = Service::start_with(2, 0, |plan| {
+        plan.coordinators = 2;
+        plan.coordinator_command.push(format!("--cell-stores={}", file.display()));
+    })
+    .await;
+    drop(own);
+    let provider = Provider { service: &service, workers: Mutex::default() };
+    fs::create_dir(service.folder.path("rented")).unwrap();
+    provider.fails("starts", true);
+    let _autoscaler = provider.autoscaler("--min-machines 1 --max-machines 8");
+    provider.has_said("no machines today").await;
+    provider.fails("starts", false);
+    until("a machine", async || provider.listed("rented").len() == 1).await;
 }
 
 async fn idle(operator: &Client, workers: [Address; 2], seconds: u32) -> BTreeSet<Address> {

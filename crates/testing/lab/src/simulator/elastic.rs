@@ -242,7 +242,7 @@ impl World {
         let (now, clock) = (self.now, Duration::from_micros(self.now));
         let rentals = self.rentals();
         rentals.drained = rentals.scaler.draining();
-        for order in rentals.scaler.decide(clock, capacity, idle) {
+        for order in rentals.scaler.decide(clock, capacity, Some(idle)) {
             if let Order::Stop(address) = order {
                 let rentals = self.rentals();
                 rentals.scaler.stopped(clock, address, true);
