@@ -35,13 +35,15 @@ pub struct OpenUpload {
     pub(super) inputs: Option<Digest>,
     /// With the lots that workers have answered for it.
     pub(super) tab: Option<RunSpec>,
+    /// Whether its job's run may take its id, since no run of only its lots can have that.
+    pub(super) names_run: bool,
 }
 
 impl OpenUpload {
     /// As a new leader finds it.
     pub fn new(now: Time, record: UploadRecord) -> Self {
         let (slices, inputs, tab) = Default::default();
-        Self { record, touched: now, is_promised: true, slices, inputs, tab }
+        Self { record, touched: now, is_promised: true, slices, inputs, tab, names_run: false }
     }
 }
 
@@ -148,8 +150,10 @@ impl Ledger {
         if !self.has_twin(tenant, batch, statement) && !self.gets_no_run_yet(tenant, batch) {
             self.events.push_back(Event::Opened(spec, public));
         }
-        self.uploads
-            .insert(id, OpenUpload { is_promised: false, ..OpenUpload::new(self.now, record) });
+        self.uploads.insert(
+            id,
+            OpenUpload { is_promised: false, names_run: true, ..OpenUpload::new(self.now, record) },
+        );
         Ok(Some(id))
     }
 
@@ -247,24 +251,25 @@ impl Ledger {
         // An earlier version may have opened it.
         self.check_price(tenant, statement)?;
 
-        let mut writes = vec![Write::Delete(key::upload(id))];
+        let writes = vec![Write::Delete(key::upload(id))];
         let mut job = JobRecord::blank(Some(statement), self.now, allowance);
         (job.runs, job.inputs) = (failed.map_or(0, |job| job.runs), inputs);
         let manifest = witness.as_ref().ok().map(|(_, manifest)| manifest.clone());
         job.witness = Some(WitnessRecord { digest, upload: id, manifest });
         let slices = witness.iter().flat_map(|(slices, _)| (0..).zip(slices));
         slices.clone().for_each(|(number, slice)| self.slice_stored(id, number, *slice));
-        let OpenUpload { slices: early, tab, .. } = self.uploads.remove(&id).expect("it is open");
+        let OpenUpload { slices: early, tab, names_run, .. } =
+            self.uploads.remove(&id).expect("it is open");
         let runs = witness.is_ok() && self.runs_at_once(tenant, batch, statement);
-        let lots = tab.as_ref().filter(|_| runs).and_then(|tab| tab.calculated.clone());
+        // The first run carries the early work on, if that was done on these very slices.
+        let keeps_early = runs && names_run && slices.map(|(_, slice)| slice).eq(early.values());
+        // Its record then replaces that of the lots.
+        let lots = tab.as_ref().filter(|_| keeps_early).and_then(|tab| tab.calculated.clone());
         if let Some(paid) = lots.as_ref().map(|it| it.each().count()) {
             self.events.push_back(Event::LotsSettled(tenant.into(), Some(paid)));
-            writes.extend(tab.map(|tab| Write::Delete(key::run(tab.job.run))));
         } else if let Some(tab) = tab {
             self.pay_lots_apart(tab);
         }
-        // The first run carries the early work on, if that was done on these very slices.
-        let keeps_early = runs && slices.map(|(_, slice)| slice).eq(early.values());
         if !keeps_early {
             self.drop_early(id);
         }

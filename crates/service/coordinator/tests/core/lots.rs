@@ -5,7 +5,7 @@ use shardproof_coordinator::{
     core::Core,
     ledger::{FinishedUpload, Prior},
     payroll,
-    records::{Calculated, Cause, Lookup, ReceiptRecord},
+    records::{Calculated, Cause, Lookup, ReceiptRecord, key, put},
     spec::RunSpec,
     storing::StoredValue,
     time::SECOND,
@@ -110,6 +110,26 @@ async fn so_they_are_if_it_is_left_to_a_span_meanwhile() {
     };
     service.submit_after("tenant", CIRCUIT, 1, meanwhile).await;
     assert!(!promised_receipt(&mut service).await.proved);
+}
+
+#[tokio::test]
+async fn lots_have_the_same_run_if_a_restore_brings_back_their_tab() {
+    let mut service = idle().await;
+    let mut recorded = None;
+    let record = |core: &mut Core, upload| {
+        let tab = tab(core, upload);
+        recorded = Some(put(key::run(tab.job.run), &core.proving(|it| it.record_lots(&tab))));
+        core.ledger(|it| it.credit_lots(tab));
+    };
+    let mut backup = service.store.clone();
+    service.submit_after("tenant", CIRCUIT, 1, record).await;
+    let paid = receipt(&mut service).await;
+
+    backup.apply(recorded.into_iter().collect());
+    (service.core, service.store) = (backup.elect(service.now, &service.cut).unwrap(), backup);
+    service.sessions.clear();
+    let again = receipt(&mut service).await;
+    assert_eq!((again.run, again.proved), (paid.run, false));
 }
 
 #[tokio::test]
