@@ -7,6 +7,7 @@
 
 mod chain;
 mod contract;
+mod feed;
 mod fees;
 mod queue;
 mod recut;

@@ -3,7 +3,7 @@
 //! The contract counts the batches that it has taken, so its numbers fall behind the service's by
 //! one for each batch that is skipped.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use alloy_primitives::{B256, Bytes, Keccak256, U256, keccak256};
 use serde::Serialize;
@@ -34,6 +34,8 @@ pub(crate) struct Batch {
     pub(crate) statement: B256,
     pub(crate) proof: Bytes,
     pub(crate) part: Part,
+    /// So many batches just before it are lost. The contract may have any of them.
+    pub(crate) lost_before: u64,
 }
 
 /// How much it is of what the service has under its number.
@@ -65,6 +67,7 @@ impl Batch {
             statement,
             proof: proof.into(),
             part: Part::Whole,
+            lost_before: 0,
         })
     }
 
@@ -100,13 +103,18 @@ pub(crate) struct Queue {
     batches: VecDeque<Batch>,
     /// The number and the last root of the batch that was pushed last.
     last: Option<(u64, U256)>,
+    /// How many batches have been lost since.
+    lost: u64,
+    /// The statements of all earlier positions.
+    earlier: BTreeSet<B256>,
     /// Why the batch after them cannot follow. Nothing more is queued then.
     pub(crate) refusal: Option<Refusal>,
 }
 
 impl Queue {
     pub(crate) fn new(start: u64) -> Self {
-        Self { has_roots: true, start, batches: VecDeque::new(), last: None, refusal: None }
+        let (batches, last, lost, earlier, refusal) = Default::default();
+        Self { has_roots: true, start, batches, last, lost, earlier, refusal }
     }
 
     pub(crate) fn without_roots(start: u64) -> Self {
@@ -133,17 +141,40 @@ impl Queue {
         }
     }
 
+    /// The service has given up the next batch.
+    pub(crate) fn push_lost(&mut self) {
+        self.lost += 1;
+    }
+
+    /// Takes `statement` as that of a lost batch, if one may have come before the first.
+    pub(crate) fn pop_lost(&mut self, statement: B256) -> bool {
+        let Some(first) = self.batches.front_mut().filter(|it| it.lost_before > 0) else {
+            return false;
+        };
+        (first.lost_before, self.start) = (first.lost_before - 1, self.start + 1);
+        self.earlier.insert(statement);
+        true
+    }
+
     fn append(&mut self, published: PublishedProof) -> Result<(), String> {
-        let batch = Batch::new(published)?;
+        let batch = Batch { lost_before: self.lost, ..Batch::new(published)? };
         if self.has_roots {
             let (old_root, new_root) = batch.roots()?;
-            if let Some((last, root)) = self.last.filter(|(_, root)| *root != old_root) {
+            let gap = self.last.filter(|(_, root)| *root != old_root);
+            // A tenant gets a lost proof back by submitting its statement as a later batch.
+            if gap.is_some() && self.earlier.contains(&batch.statement) {
+                tracing::info!("batch {} repeats an earlier one, and is passed over", batch.number);
+                return Ok(());
+            }
+            if let Some((last, root)) = gap.filter(|_| self.lost == 0) {
                 return Err(format!(
                     "it starts at root {old_root}, but batch {last} ends at {root}"
                 ));
             }
             self.last = Some((batch.number, new_root));
+            self.earlier.insert(batch.statement);
         }
+        self.lost = 0;
         self.batches.push_back(batch);
         Ok(())
     }

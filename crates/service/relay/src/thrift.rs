@@ -2,6 +2,7 @@
 //!
 //! The deadline counts from when the service acknowledged the batch, so no restart of the relay puts it off.
 
+use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
 
 use shardproof_client::Client;
@@ -18,37 +19,39 @@ pub struct CheapGas {
     pub max_wait: Duration,
 }
 
-/// The batch that waits, and when it was acknowledged.
+/// The batches that wait, and when each was acknowledged.
 #[derive(Default)]
-pub(crate) struct Thrift(Option<(u64, SystemTime)>);
+pub(crate) struct Thrift(BTreeMap<u64, SystemTime>);
 
 impl Thrift {
-    /// Whether a post that starts with this batch should wait. It does not if the service cannot say
-    /// how old the batch is, since it may be due.
+    /// Whether a post of these batches should wait. It does not if the service cannot say how old one
+    /// of them is, since that may be due.
     pub(crate) async fn holds(
         &mut self,
         client: &Client,
         rule: CheapGas,
-        batch: u64,
+        batches: &[u64],
         base_fee: u128,
     ) -> bool {
         if base_fee <= rule.base_fee {
             return false;
         }
-        let is_early = |since: SystemTime| since.elapsed().unwrap_or_default() < rule.max_wait;
-        if let Some((_, since)) = self.0.filter(|(known, _)| *known == batch) {
-            return is_early(since);
+        self.0.retain(|batch, _| batches.contains(batch));
+        let new = Vec::from_iter(batches.iter().filter(|batch| !self.0.contains_key(batch)));
+        for &&batch in &new {
+            let Ok(Ok(status)) = timeout(STATUS_WITHIN, client.status(batch)).await else {
+                return false;
+            };
+            let acknowledged =
+                SystemTime::UNIX_EPOCH + Duration::from_millis(status.acknowledged_at);
+            // The service's clock may be ahead.
+            self.0.insert(batch, acknowledged.min(SystemTime::now()));
         }
-        let Ok(Ok(status)) = timeout(STATUS_WITHIN, client.status(batch)).await else {
-            return false;
-        };
-        let acknowledged = SystemTime::UNIX_EPOCH + Duration::from_millis(status.acknowledged_at);
-        // The service's clock may be ahead.
-        let since = acknowledged.min(SystemTime::now());
-        self.0 = Some((batch, since));
-        if is_early(since) {
+        let is_early =
+            self.0.values().all(|since| since.elapsed().unwrap_or_default() < rule.max_wait);
+        for batch in new.into_iter().filter(|_| is_early) {
             tracing::info!(base_fee, "batch {batch} waits for cheaper gas");
         }
-        is_early(since)
+        is_early
     }
 }

@@ -1,4 +1,4 @@
-//! A node that limits its calls, and a chain that stands still, cost only time.
+//! What must not stall the relay: limits of its node, a chain that stands still, and lost batches.
 
 use serde_json::{Value, json};
 
@@ -30,6 +30,89 @@ async fn after_a_long_stall_it_offers_no_more_than_its_account_has() {
     rig.anvil.await_waiting(1).await;
     rig.anvil.mine(1).await;
     rig.expect(&[0]).await;
+}
+
+/// The URL of a node that refuses a transaction of more bytes.
+async fn taking_at_most(rig: &Rig, bytes: usize) -> String {
+    let spoil = move |request: &mut Value| {
+        if request["params"][0].as_str().is_some_and(|raw| raw.len() > 2 * bytes) {
+            request["params"][0] = "0x00".into();
+        }
+    };
+    rig.anvil.meddled(spoil, |_, _| ()).await
+}
+
+#[tokio::test]
+async fn a_backlog_that_the_node_refuses_is_posted_in_parts() {
+    let rig = Rig::start().await;
+    for batch in 0..4 {
+        rig.submit(batch, &[batch]).await;
+    }
+    rig.client.wait(3).await.unwrap();
+    let node = taking_at_most(&rig, 3 * rig.client.proof(0).await.unwrap().proof.len()).await;
+    rig.run(0, &format!("--rpc-url {node} --until 4")).await;
+}
+
+#[tokio::test]
+async fn a_batch_that_the_node_estimates_and_refuses_for_its_size_is_explained() {
+    let mut rig = Rig::start().await;
+    rig.allow_idle_steps_with(64).await;
+    rig.submit(0, &[0; 64]).await;
+    let said = rig.run(1, &format!("--rpc-url {}", taking_at_most(&rig, 128 << 10).await)).await;
+    assert!(said.contains("batch 0: it has over 128 KiB, and the node says"), "{said}");
+}
+
+#[tokio::test]
+async fn a_batch_that_only_repeats_an_earlier_statement_is_passed_over() {
+    let rig = Rig::start().await;
+    for (batch, step) in (0..).zip([0, 1, 0, 2]) {
+        rig.submit(batch, &[step]).await;
+    }
+    rig.run(0, "--until 3").await;
+    rig.expect(&[0, 1, 2]).await;
+}
+
+#[tokio::test]
+async fn so_are_batches_that_a_restore_gave_up_if_the_contract_has_them() {
+    let rig = Rig::start().await;
+    let coordinator = &rig.cluster.coordinators[0];
+    coordinator.process.restart_once_with(|it| it.flag("--recent-batches", "1")).unwrap();
+    rig.submit(0, &[0]).await;
+    rig.maintain("backup --out").await;
+    for batch in 1..7 {
+        rig.submit(batch, &[batch]).await;
+    }
+    rig.run(0, "--until 7").await;
+    let blobs = coordinator.disk.join("blobs");
+    let archived =
+        || std::fs::read_dir(blobs.join("archive/job/tollgate")).map_or(0, Iterator::count);
+    eventually("some are archived", async || archived() >= 4).await;
+    coordinator.process.kill();
+    std::fs::remove_dir_all(&blobs).unwrap();
+    rig.maintain("restore --replace --accept-loss --from").await;
+    coordinator.process.restart().unwrap();
+    rig.submit(7, &[7]).await;
+    assert!(rig.run(0, "--until 8").await.contains("going on without batch"));
+}
+
+#[tokio::test]
+async fn a_verifier_may_be_named_twice() {
+    let mut rig = Rig::start().await;
+    rig.submit(0, &[0]).await;
+    rig.use_registry().await;
+    let again = &rig.target[rig.target.find("--verifier").unwrap()..];
+    rig.run(0, &format!("{again} --until 1")).await;
+}
+
+#[tokio::test]
+async fn an_overdue_batch_does_not_wait_for_cheap_gas_behind_a_younger_one() {
+    let rig = Rig::start().await;
+    rig.submit(1, &[1]).await;
+    tokio::time::sleep(std::time::Duration::from_secs(8)).await;
+    rig.submit(0, &[0]).await;
+    rig.client.wait(1).await.unwrap();
+    let said = rig.run(0, "--cheap-gwei 0.001 --max-wait 8 --until 2").await;
+    assert!(!said.contains("waits for cheaper gas"), "{said}");
 }
 
 #[tokio::test]

@@ -2,7 +2,7 @@
 //!
 //! The relay counts for it: the next batch is the first in the queue whose statement is not recorded.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use alloy_primitives::{Address, B256, U256};
 use alloy_sol_types::{SolCall, sol};
@@ -47,7 +47,7 @@ impl<'a> Registry<'a> {
         }
         let key = self.client.verifying_key(circuit).await?.to_bytes();
         let (latest, mut found) = (self.chain.block(Default::default()).await?, Vec::new());
-        for &verifier in self.verifiers {
+        for &verifier in BTreeSet::from_iter(self.verifiers) {
             let own = self.chain.read_from(verifier, latest, verifyingKeyCall {}).await?;
             let own =
                 own.with_context(|| format!("no contract is at {verifier}; check --verifier"))?;
