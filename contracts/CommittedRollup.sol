@@ -97,7 +97,9 @@ contract CommittedRollup {
     function changeCircuit(address verifier_, uint64 first) external onlySequencer {
         if (first < committed) revert AlreadyCommitted();
         adoptNextVerifier();
-        if (nextVerifier != address(0) && changeAt < committed) revert ChangeIsUnderWay(changeAt);
+        // Anybody could make a change at the next batch take effect, by settling first. So only one at that very batch replaces it.
+        bool isUnderWay = changeAt < committed || (changeAt == committed && first > changeAt);
+        if (nextVerifier != address(0) && isUnderWay) revert ChangeIsUnderWay(changeAt);
         (nextVerifier, changeAt) = (verifier_, first);
         emit CircuitChanged(first, verifier_);
     }

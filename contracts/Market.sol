@@ -106,8 +106,8 @@ contract Market {
     function withdraw(address worker) external {
         Worker storage w = workers[worker];
         require(w.stake == Stake.Held, "no stake is held");
-        require(w.freeAt != 0 && block.timestamp >= w.freeAt, "the stake is not free yet");
         require(!isCharged(w), "an accusation holds the stake");
+        require(w.freeAt != 0 && block.timestamp >= w.freeAt, "the stake is not free yet");
         w.stake = Stake.Withdrawn;
         emit Changed(worker);
         send(w.owner, stakeSize);
@@ -123,6 +123,8 @@ contract Market {
         requireSigned(worker, "shardproof/1/reply", abi.encode(request, lie), signature);
         requireQuorum(abi.encode(request, truth), votes);
         w.slashAt = uint40(block.timestamp) + window;
+        // A judge objects until it has the bundle, and that must not let a stake go which was almost free.
+        if (w.freeAt != 0) w.freeAt = uint40(block.timestamp) + unbonding;
         accused.push(worker);
         emit Accused(worker, request, lie, truth);
     }

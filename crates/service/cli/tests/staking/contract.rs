@@ -232,6 +232,22 @@ async fn one_objection_outlasts_all_that_four_judges_can_do() {
 }
 
 #[tokio::test]
+async fn a_judge_that_needs_a_day_for_the_bundle_does_not_free_a_liar_who_is_leaving() {
+    let court = Court::open().await;
+    let liar = court.staked().await;
+    let worker = liar.address().0.into();
+    court.send(&court.owner, unbondCall { worker }).await.unwrap();
+    court.pass(7 * DAY - 3600).await;
+    court.anybody(accusation(&liar, &court.judges[..3], "truth")).await.unwrap();
+    court.object(4, &liar, true).await.unwrap();
+    court.pass(DAY).await;
+    assert_refused(court.anybody(withdrawCall { worker }).await, "not free yet");
+    court.object(4, &liar, false).await.unwrap();
+    court.pass(WINDOW_SECONDS).await;
+    court.anybody(slashCall { worker }).await.unwrap();
+}
+
+#[tokio::test]
 async fn no_root_pays_twice_or_reaches_a_stake() {
     let court = Court::open().await;
     let (worker, sibling) = (court.staked().await.address(), B256::repeat_byte(9));

@@ -217,6 +217,23 @@ fn the_circuit_changes_at_the_stated_batch() {
 }
 
 #[test]
+fn whoever_settles_between_two_changes_does_not_choose_the_circuit() {
+    for settles_first in [true, false] {
+        let mut rig = Rig::new();
+        let a = &rig.commit(&Batch::default(), 1, "data");
+        rig.prove(0, &[a]);
+        assert_eq!(rig.change(1, 1), Ok(()));
+        if !settles_first {
+            assert_eq!(rig.change(0, 5), refused(ChangeIsUnderWay { changeAt: 1 }));
+        }
+        assert_eq!((rig.settle(&[a]), rig.change(0, 5)), (Ok(1), Ok(())));
+        let b = &rig.commit(a, 2, "data");
+        rig.prove(0, &[b]);
+        assert_eq!(rig.settle(&[b]), refused(NotProved {}));
+    }
+}
+
+#[test]
 fn anybody_may_settle_and_only_the_sequencer_may_do_more() {
     let mut rig = Rig::new();
     let a = &rig.commit(&Batch::default(), 1, "data");
