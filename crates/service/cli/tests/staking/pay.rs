@@ -4,6 +4,7 @@ use std::fs;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
 
+use axum::http::{HeaderMap, Uri};
 use serde_json::{Value, json};
 use shardproof_lab::scratch::Scratch;
 use shardproof_lab::staking::{STAKE, Stage, until};
@@ -19,6 +20,15 @@ async fn without_judges(dir: &Scratch) -> Stage {
 
 fn restart_market(stage: &Stage, flags: &str) {
     stage.market.restart_once_with(|launch| launch.args(flags.split(' '))).unwrap();
+}
+
+/// A new worker must collect all that it earns in cell 0.
+async fn expect_pay(stage: &Stage) {
+    let member = stage.enrol("worker").await.unwrap();
+    let _worker = stage.start(&member, None).unwrap();
+    stage.prove(0).await.unwrap();
+    let earned = stage.tally().await.unwrap()[&member.address];
+    assert_eq!(stage.collect(&member, earned).await.unwrap(), earned);
 }
 
 #[tokio::test]
@@ -75,15 +85,11 @@ async fn pay_is_posted_for_more_keys_than_the_node_allows_calls_in_a_second() {
     for idle in 0..10 {
         stage.enrol(&format!("idle-{idle}")).await.unwrap();
     }
-    let member = stage.enrol("worker").await.unwrap();
     restart_market(
         &stage,
         &format!("--poll-every 2 --rpc-url {}", hosted(&stage.chain.url, limit(5)).await),
     );
-    let _worker = stage.start(&member, None).unwrap();
-    stage.prove(0).await.unwrap();
-    let earned = stage.tally().await.unwrap()[&member.address];
-    assert_eq!(stage.collect(&member, earned).await.unwrap(), earned);
+    expect_pay(&stage).await;
 }
 
 #[tokio::test]
@@ -107,6 +113,26 @@ async fn a_node_that_falls_behind_a_stake_costs_its_worker_nothing() {
     stale.store(8, SeqCst);
     until("the node has caught up", async || Ok(stale.load(SeqCst) == 0)).await.unwrap();
     assert!(!fs::read_to_string(stage.market.log()).unwrap().contains("revoked"));
+}
+
+#[tokio::test]
+async fn a_cell_that_does_not_answer_holds_up_no_others_pay() {
+    let dir = Scratch::new();
+    let stage = without_judges(&dir).await;
+    let service = stage.cluster.urls()[0].clone();
+    let pass = move |uri: Uri, headers: HeaderMap| async move {
+        if uri.path() == "/v1/receipts" && uri.query().unwrap().contains("cell=1") {
+            std::future::pending::<()>().await;
+        }
+        let call = reqwest::Client::new().get(format!("{service}{uri}")).headers(headers);
+        let answer = call.send().await.unwrap();
+        (answer.status(), answer.headers().clone(), answer.bytes().await.unwrap())
+    };
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(pass)).into_future());
+    restart_market(&stage, &format!("--url {url} --patience 3600"));
+    expect_pay(&stage).await;
 }
 
 #[tokio::test]

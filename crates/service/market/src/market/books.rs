@@ -7,16 +7,20 @@ mod upgrade;
 use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::Mutex;
 
 use alloy_primitives::{B256, U256};
 use anyhow::{Context, Result, ensure};
-use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition as Table};
+use redb::{
+    Database, ReadTransaction, ReadableDatabase, ReadableTable, TableDefinition as Table,
+    WriteTransaction,
+};
 use shardproof_circuit::Digest;
 use shardproof_local::files::{self, PUBLIC};
 use shardproof_protocol::api::{NumberedReceipt, ReceiptCursor};
 use shardproof_protocol::{Address, Id, Settled, Tally};
 
-use super::prices::Prices;
+use super::{locked, prices::Prices};
 use crate::sheet::{Earned, Sheet};
 use entries::{Entries, Entry};
 
@@ -34,7 +38,9 @@ const EARNED: Table<[u8; 20], [u8; 32]> = Table::new("earned");
 const SHEETS: Table<[u8; 32], &[u8]> = Table::new("sheets");
 
 pub(super) struct Books {
-    tables: Database,
+    /// It is missing while it cannot be opened again.
+    tables: Mutex<Option<Database>>,
+    path: PathBuf,
     receipts: PathBuf,
 }
 
@@ -43,7 +49,8 @@ impl Books {
     pub(super) fn open(dir: &Path, contract: &str) -> Result<Self> {
         let receipts = dir.join("receipts");
         fs::create_dir_all(&receipts)?;
-        let mut tables = Database::create(dir.join("books.redb"))?;
+        let path = dir.join("books.redb");
+        let mut tables = Database::create(&path)?;
         tables.check_integrity()?;
         let change = tables.begin_write()?;
         let known = change.open_table(NAME)?.insert((), contract)?.map(|it| it.value().to_owned());
@@ -55,12 +62,30 @@ impl Books {
         change.open_table(EARNED)?;
         change.open_table(SHEETS)?;
         change.commit()?;
-        Ok(Self { tables, receipts })
+        Ok(Self { tables: Some(tables).into(), path, receipts })
+    }
+
+    /// After a failed write, as on a full disk, redb does nothing more until it is opened again.
+    pub(super) fn mend(&self) -> Result<()> {
+        if self.change().is_err() {
+            let mut tables = locked(&self.tables);
+            drop(tables.take());
+            *tables = Some(Database::open(&self.path).context("cannot open the books again")?);
+        }
+        Ok(())
+    }
+
+    fn change(&self) -> Result<WriteTransaction> {
+        Ok(locked(&self.tables).as_ref().context("the books are closed")?.begin_write()?)
+    }
+
+    fn read(&self) -> Result<ReadTransaction> {
+        Ok(locked(&self.tables).as_ref().context("the books are closed")?.begin_read()?)
     }
 
     /// These runs and claims were paid in another way. What they were for is not counted, or no longer.
     pub(super) fn set_off(&self, paid: &BTreeSet<Id>, claims: &[Settled]) -> Result<()> {
-        let change = self.tables.begin_write()?;
+        let change = self.change()?;
         {
             let (runs, mut entries) = (change.open_table(RUNS)?, Entries::open(&change)?);
             let claims = claims.iter().filter(|it| it.in_full).map(|it| (it.run, Some(it)));
@@ -85,7 +110,7 @@ impl Books {
 
     /// The last place in this cell's feed that is not beyond receipt number `limit`.
     pub(super) fn place(&self, cell: u32, limit: u64) -> Result<ReceiptCursor> {
-        let places = self.tables.begin_read()?.open_table(PLACES)?;
+        let places = self.read()?.open_table(PLACES)?;
         Ok(match places.range((cell, 0)..(cell, limit))?.next_back().transpose()? {
             Some((key, digest)) => {
                 ReceiptCursor { from: key.value().1 + 1, after: Some(Digest(digest.value())) }
@@ -103,7 +128,7 @@ impl Books {
         price: u128,
     ) -> Result<()> {
         let mut tally = tally.starting(Some(from.from), from.after);
-        let change = self.tables.begin_write()?;
+        let change = self.change()?;
         {
             let (mut runs, mut places) = (change.open_table(RUNS)?, change.open_table(PLACES)?);
             let (mut prices, mut entries) = (change.open_table(PRICES)?, Entries::open(&change)?);
@@ -141,7 +166,7 @@ impl Books {
     /// Those of all receipts so far.
     pub(super) fn prices(&self, latest: u128) -> Result<Prices> {
         let mut all = Vec::new();
-        for row in self.tables.begin_read()?.open_table(PRICES)?.iter()? {
+        for row in self.read()?.open_table(PRICES)?.iter()? {
             let (place, price) = row?;
             all.push((place.value().0, place.value().1, price.value()));
         }
@@ -154,7 +179,7 @@ impl Books {
     /// A worker may have `collected` for receipts that the service has lost since. That counts as
     /// earned, or it would come out of its later pay.
     pub(super) fn rebuild(&self, posted: &Prices, collected: &Earned) -> Result<()> {
-        let change = self.tables.begin_write()?;
+        let change = self.change()?;
         {
             let (places, mut prices) = (change.open_table(PLACES)?, change.open_table(PRICES)?);
             for row in places.iter()? {
@@ -181,7 +206,7 @@ impl Books {
 
     pub(super) fn earned(&self) -> Result<Earned> {
         let mut all = Earned::new();
-        for entry in self.tables.begin_read()?.open_table(EARNED)?.iter()? {
+        for entry in self.read()?.open_table(EARNED)?.iter()? {
             let (worker, wei) = entry?;
             all.insert(Address(worker.value()), U256::from_be_bytes(wei.value()));
         }
@@ -189,7 +214,7 @@ impl Books {
     }
 
     pub(super) fn earned_by(&self, worker: Address) -> Result<U256> {
-        let earned = self.tables.begin_read()?.open_table(EARNED)?;
+        let earned = self.read()?.open_table(EARNED)?;
         Ok(earned.get(worker.0)?.map_or(U256::ZERO, |wei| U256::from_be_bytes(wei.value())))
     }
 
@@ -197,14 +222,14 @@ impl Books {
         if root.is_zero() {
             return Ok(Some(Sheet::default()));
         }
-        let sheets = self.tables.begin_read()?.open_table(SHEETS)?;
+        let sheets = self.read()?.open_table(SHEETS)?;
         let sheet = sheets.get(root.0)?;
         Ok(sheet.map(|json| serde_json::from_slice(json.value())).transpose()?.map(Sheet::new))
     }
 
     /// A sheet is kept before it is posted, and for good, since a reorganization may bring back any root.
     pub(super) fn keep(&self, sheet: &Sheet) -> Result<()> {
-        let change = self.tables.begin_write()?;
+        let change = self.change()?;
         change.open_table(SHEETS)?.insert(sheet.root().0, &*serde_json::to_vec(&sheet.earned)?)?;
         Ok(change.commit()?)
     }
@@ -287,7 +312,7 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let books = Books::open(dir.path(), "one").unwrap();
         count(&books, 0.into(), &page(1, 0.into(), &[1, 2, 3]), 7).unwrap();
-        let change = books.tables.begin_write().unwrap();
+        let change = books.change().unwrap();
         assert!(
             change.delete_table(PRICES).unwrap() && change.delete_table(entries::ENTRIES).unwrap()
         );

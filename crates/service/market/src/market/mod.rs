@@ -108,6 +108,7 @@ pub async fn run(config: Config, listener: TcpListener) -> Result<Infallible> {
         never = repeat("reading the contract", period, async || market.watch().await) => Ok(never),
         never = repeat("revoking", period, async || doorman.revoke().await) => Ok(never),
         never = repeat("penalizing", period, async || market.penalize().await) => Ok(never),
+        never = repeat("keeping the books", period, async || market.books.mend()) => Ok(never),
         never = market.read_receipts() => Ok(never),
         never = repeat("paying", period, async || market.pay().await) => Ok(never),
         ended = server => Err(anyhow::anyhow!("the counter has stopped: {ended:?}")),

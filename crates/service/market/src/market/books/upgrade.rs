@@ -15,7 +15,7 @@ impl Books {
     /// Makes entries of the receipts in the folder, if those give the sums at one price. Otherwise the
     /// sums stay as they are, and the receipts are taken to have had the `last_price`.
     pub(in crate::market) fn upgrade(&self, last_price: u128) -> Result<()> {
-        let (sums, change) = (self.earned()?, self.tables.begin_write()?);
+        let (sums, change) = (self.earned()?, self.change()?);
         {
             let (places, mut prices) = (change.open_table(PLACES)?, change.open_table(PRICES)?);
             if places.is_empty()? || !prices.is_empty()? {
