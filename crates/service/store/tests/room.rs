@@ -18,6 +18,7 @@ struct Bucket {
     limit: usize,
     refusal: (u16, &'static str),
     deletions: usize,
+    terms: Vec<Option<Arc<()>>>,
 }
 
 async fn serve(
@@ -65,7 +66,13 @@ async fn start(
     refusal: (u16, &'static str),
     cells: u32,
 ) -> (Arc<Mutex<Bucket>>, Vec<Blobs>) {
-    let bucket = Bucket { sizes: BTreeMap::new(), limit: mib * MIB, refusal, deletions: 0 };
+    let bucket = Bucket {
+        sizes: BTreeMap::new(),
+        limit: mib * MIB,
+        refusal,
+        deletions: 0,
+        terms: Vec::new(),
+    };
     let bucket = Arc::new(Mutex::new(bucket));
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
@@ -82,6 +89,7 @@ async fn start(
     for cell in 0..cells {
         let blobs = config.of_cell(cell).unwrap().open().await.unwrap().1;
         blobs.keep_reserve(false).await.unwrap();
+        bucket.lock().unwrap().terms.push(blobs.right_to_the_reserve());
         leaders.push(blobs);
     }
     (bucket, leaders)
@@ -164,4 +172,11 @@ async fn a_bucket_that_refuses_one_name_is_not_full() {
     cells[0].put("_journals/cursed", "bytes".into()).await.unwrap_err();
     eventually("the trial's end", async || bucket.lock().unwrap().deletions > 0).await;
     assert_eq!(fill(&cells[0], "_uploads/0").await, 20 - 16);
+}
+
+#[tokio::test]
+async fn a_process_that_holds_no_term_leaves_the_reserve_alone() {
+    let (bucket, cells) = start(18, OVER_QUOTA, 1).await;
+    bucket.lock().unwrap().terms.clear();
+    assert_eq!(fill(&cells[0], "_doctor").await, 18 - 16);
 }

@@ -33,9 +33,17 @@ pub(super) struct Spare {
     shortages: AtomicU64,
     /// Held while we find out whether a failed write means a full bucket.
     inquiry: Arc<Mutex<()>>,
+    /// Each term of this process holds a clone.
+    right: Arc<()>,
 }
 
 impl Blobs {
+    /// While the result lives, this process may give the reserve up. It is for one that holds the
+    /// cell's term, since a leader would not learn that another process had done so.
+    pub fn right_to_the_reserve(&self) -> Option<Arc<()>> {
+        self.spare().map(|spare| spare.right.clone())
+    }
+
     /// Whether the reserve has been given up, so that tenants must wait.
     pub fn is_short_of_room(&self) -> bool {
         self.spare().is_some_and(|spare| spare.shortages.load(SeqCst) > 0)
@@ -83,7 +91,8 @@ impl Blobs {
 
     /// With `must_leave_room`, as much again must be free, or tenants would fill the bucket at once.
     async fn make(&self, reserve: &str, bytes: u64, must_leave_room: bool) -> Result<(), Error> {
-        let keep = self.write(reserve, filler(reserve, bytes));
+        // Garage keeps the blocks of a failed write for a while. The small reserve can share those.
+        let keep = self.write(reserve, filler(WHOLE, bytes));
         if must_leave_room { self.beside_a_trial(bytes, keep).await } else { keep.await }
     }
 
@@ -119,7 +128,8 @@ impl Blobs {
             return Err(Error::Full("the room that is left is kept for the live jobs".into()));
         }
         let written = self.write(key, bytes.clone()).await;
-        match (written, self.spare().filter(|_| !is_tenants(key))) {
+        let may_have = |spare: &&Spare| !is_tenants(key) && Arc::strong_count(&spare.right) > 1;
+        match (written, self.spare().filter(may_have)) {
             (Err(Error::Full(_)), Some(_)) => {
                 self.give_up_reserve().await?;
                 self.write(key, bytes).await
