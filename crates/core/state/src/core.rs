@@ -31,7 +31,7 @@ use crate::{
     lots::{self, Lots},
     panics::{Handling, Panic},
     proving::{self, Next, Proving, Rules, Task},
-    records::{Due, Records, Shelf, Shelved, key, put},
+    records::{Convict, Due, Records, Shelf, Shelved, key, put},
     setback::Setback,
     time::{MILLISECOND, Time},
 };
@@ -144,6 +144,7 @@ impl Core {
         let mut fleet =
             Fleet::new(now, Scheduler::new(now, tuning, rng.random(), standing), sizing);
         records.proving.verdicts.convicts.iter().for_each(|&convict| fleet.ban(convict));
+        records.banned.into_iter().for_each(|convict| fleet.ban(convict));
         let mut core = Self {
             ledger: Ledger::recover(now, limits, rng.random(), records.ledger, circuits),
             fleet,
@@ -241,7 +242,9 @@ impl Core {
         if !self.lots.is_idle() {
             let (mut all, suspects) = (self.fleet.candidates(), self.proving.suspects());
             let suspects = BTreeSet::from_iter(suspects);
-            all.iter_mut().for_each(|it| it.is_ready &= !suspects.contains(&it.session.worker));
+            let has_room = self.proving.has_room_for_false_lots();
+            all.iter_mut()
+                .for_each(|it| it.is_ready &= has_room && !suspects.contains(&it.session.worker));
             self.lots.review(all);
             self.route();
         }
@@ -251,6 +254,14 @@ impl Core {
     pub fn forget_workers(&mut self, mut workers: Vec<Address>) {
         workers.retain(|&worker| self.fleet.scheduler.forget(worker));
         self.record_standing(Vouched { added: Vec::new(), forgotten: workers });
+    }
+
+    /// Bans another cell's convicts. They go on record here, since that cell may be away in a later term.
+    pub fn adopt_bans(&mut self, mut convicts: Vec<Convict>) {
+        convicts.retain(|&convict| self.fleet.ban_from_elsewhere(convict));
+        let writes = Vec::from_iter(convicts.iter().map(|it| put(key::banned(it.worker()), &())));
+        writes.chunks(MAX_WRITES).for_each(|some| self.commit(some.to_vec()));
+        self.route();
     }
 
     /// These have been proven in other cells, each for so many proofs. Those that are here are so now.
@@ -451,7 +462,7 @@ impl Core {
                 self.record_standing(vouched);
             }
             Failed(run, failure) => self.ledger.fail(run, failure),
-            JournalLost(run) => self.ledger.rerun(run),
+            Stuck(run) => self.ledger.rerun(run),
             Lied { run, worker, request } => self.fleet.timelines.mark_lie(run, worker, request),
             Recall(worker, recall) => self.fleet.order(worker, Order::Recall(recall)),
             Release(worker, run) => self.fleet.release(worker, run),

@@ -194,6 +194,18 @@ impl Run {
         }
     }
 
+    /// Takes no more replies of this worker, whose trial in another run has to wait.
+    pub fn suspend(&mut self, worker: Address) {
+        self.has_news |= self.set_aside.insert(worker);
+    }
+
+    /// That trial is over.
+    pub fn reinstate(&mut self, worker: Address) {
+        if !self.on_trial.contains(&worker) {
+            self.end_trial(worker);
+        }
+    }
+
     /// The workers cannot get this chunk's inputs, or say so. If the coordinator cannot either, the
     /// job fails.
     pub fn check_inputs(&mut self, chunk: u32) {

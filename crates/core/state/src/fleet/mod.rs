@@ -129,14 +129,14 @@ impl Fleet {
         self.condemned.extend(self.sessions.get(&convict.worker()).map(|session| session.worker));
     }
 
-    /// Bans the convicts of another cell, whose marks hold their verdicts.
-    pub fn ban_from_elsewhere(&mut self, convicts: Vec<Convict>) {
-        for convict in convicts {
-            if !self.banned.contains(&convict.worker()) {
-                self.ban(convict);
-                self.dismiss(convict.worker(), "convicted of a lie, and banned");
-            }
+    /// Bans a convict of another cell, whose marks hold its verdict. Returns whether that is news.
+    pub(crate) fn ban_from_elsewhere(&mut self, convict: Convict) -> bool {
+        let is_news = !self.banned.contains(&convict.worker());
+        if is_news {
+            self.ban(convict);
+            self.dismiss(convict.worker(), "convicted of a lie, and banned");
         }
+        is_news
     }
 
     /// Asks the worker to serve another cell, as soon as that welcomes it.

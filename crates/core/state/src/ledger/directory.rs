@@ -30,15 +30,20 @@ impl Ledger {
         !self.tenants.is_empty()
     }
 
-    /// While there is one cell, no home is recorded. Whoever has used cell 0 by then stays there.
+    /// Whoever has used cell 0 while it was the only one stays there.
     pub fn home(&self, tenant: &str) -> Option<u32> {
         let tenant = owner_of(tenant);
         let is_native = self.directory.cells.is_empty() || self.tenants.contains_key(tenant);
         self.directory.homes.get(tenant).copied().or((self.cell == 0 && is_native).then_some(0))
     }
 
-    /// For cell 0: records the tenant's home. A new tenant gets the cell that has the fewest.
-    pub fn place(&mut self, tenant: &str) -> u32 {
+    /// For cell 0: records the tenant's home. A new tenant gets the cell that has the fewest, of
+    /// those that are not `away`.
+    pub fn place(&mut self, tenant: &str, away: &[u32]) -> u32 {
+        // Its other records say as much, until there is another cell to tell.
+        if self.directory.cells.is_empty() && self.tenants.contains_key(tenant) {
+            return 0;
+        }
         let home = self.home(tenant).unwrap_or_else(|| {
             let Directory { cells, homes } = &self.directory;
             let mut counts = vec![0; cells.len() + 1];
@@ -50,7 +55,8 @@ impl Ledger {
             for &home in homes.values() {
                 counts.get_mut(home as usize).into_iter().for_each(|count| *count += 1);
             }
-            counts.into_iter().zip(0..).min().map_or(0, |(_, cell)| cell)
+            let serving = counts.into_iter().zip(0..).filter(|(_, cell)| !away.contains(cell));
+            serving.min().map_or(0, |(_, cell)| cell)
         });
         self.record_home(tenant, home);
         home

@@ -9,11 +9,12 @@
 
 use std::collections::BTreeSet;
 
+use shardproof_accountable::Run;
 use shardproof_circuit::Digest;
 use shardproof_protocol::{Address, Id, api::Receipt};
 
 use super::{
-    Proving,
+    Event, Proving,
     tasks::{Task, Work},
 };
 use crate::{
@@ -38,6 +39,10 @@ pub struct KeyWait {
     overdue_at: Time,
     /// The signers of the doubted replies that the task judges. An audit finds all other suspects.
     doubted: Vec<Address>,
+    /// Whom the task has benched.
+    suspect: Option<Address>,
+    /// Those who were benched already, and may have spoiled this run too. No run of the cut asks them.
+    barred: Vec<Address>,
     run: Id,
     tenant: String,
     cut: Digest,
@@ -55,8 +60,16 @@ fn doubted(work: &Work) -> Vec<Address> {
 
 impl Proving {
     pub(super) fn lacks_key(&mut self, task: Task, key: Digest, error: Setback) {
-        self.fail_unless_spared(&task, error);
         let may_convict = !matches!(&task.work, Work::Compute(it) if !it.computation.may_convict());
+        let suspect = self.take_suspect(&task);
+        let barred = if may_convict { self.relapsed(&task, suspect) } else { Vec::new() };
+        if barred.is_empty() {
+            self.fail_unless_spared(&task, error);
+        } else if matches!(&task.work, Work::Compute(it) if !it.computation.is_only_for_evidence())
+        {
+            tracing::error!(run = %task.run, ?barred, "benched workers have spoiled it: {error}");
+            self.emit(Event::Stuck(task.run));
+        }
         let (run, since) = (task.run, self.now);
         let record = self.journals.get(&run).map(|it| &it.record);
         let of_run = record.map(|it| (it.tenant.clone(), it.inputs.cut, it.inputs.upload));
@@ -65,9 +78,10 @@ impl Proving {
         let Some((tenant, cut, upload)) = of_run.or(of_doubt).filter(|_| may_convict) else {
             return self.retire(task.number);
         };
-        self.bench_suspect(&task, cut);
+        self.bench(cut, suspect, &barred);
         let (overdue_at, doubted) = (since + PATIENCE, doubted(&task.work));
-        let wait = KeyWait { key, since, overdue_at, doubted, run, tenant, cut, upload };
+        let wait =
+            KeyWait { key, since, overdue_at, doubted, suspect, barred, run, tenant, cut, upload };
         let wait = self.key_waits.entry(task.number).or_insert(wait);
         let waited = self.now - wait.since;
         if wait.overdue_at <= self.now {
@@ -138,24 +152,51 @@ impl Proving {
         self.stalled.make_contiguous().sort_by_key(|(at, ..)| *at);
     }
 
-    /// Only its trial could tell whether a suspect is honest. Until then it may work for other cuts,
-    /// where a lie would convict it. In this one a lie would fail the job, so it is the last resort.
-    fn bench_suspect(&mut self, task: &Task, cut: Digest) {
+    /// The one worker whom the task would convict. From now on it waits on the bench instead.
+    fn take_suspect(&mut self, task: &Task) -> Option<Address> {
         let suspect = self.tasks.get_mut(&task.number).and_then(|(_, suspect)| suspect.take());
-        let benched = match self.doubts.get(&task.number).map(|it| &it.record.replies[..]) {
+        match self.doubts.get(&task.number).map(|it| &it.record.replies[..]) {
             Some([only]) => Some(only.worker),
             _ => suspect,
-        };
-        if benched.is_some_and(|worker| self.benched.entry(cut).or_default().insert(worker)) {
+        }
+    }
+
+    /// Those whom another run has benched, and whose answers may be why this one needs the task.
+    /// Their word must not fail its job.
+    fn relapsed(&self, task: &Task, suspect: Option<Address>) -> Vec<Address> {
+        let Some(live) = self.runs.get(&task.run) else { return Vec::new() };
+        let signers = || live.run.journal().signers().into_iter().chain(doubted(&task.work));
+        let suspects: BTreeSet<_> = suspect.map_or_else(|| signers().collect(), |it| [it].into());
+        let earlier = self.key_waits.values().filter(|it| it.run != task.run);
+        let benched = earlier.filter(|it| it.cut == live.places.spec.cut).flat_map(|it| it.suspect);
+        suspects.intersection(&benched.collect()).copied().collect()
+    }
+
+    /// Only its trial could tell whether a suspect is honest. Until then it may work for other cuts,
+    /// where a lie would convict it. In this one a lie would cost a run, so it is the last resort.
+    fn bench(&mut self, cut: Digest, suspect: Option<Address>, barred: &[Address]) {
+        if suspect.is_some_and(|worker| self.benched.entry(cut).or_default().insert(worker)) {
             self.news.extend(self.runs.keys());
+        }
+        barred.iter().for_each(|&worker| self.with_runs_of(cut, |run| run.suspend(worker)));
+    }
+
+    pub(super) fn barred(&self, cut: Digest) -> impl Iterator<Item = Address> {
+        self.key_waits.values().filter(move |it| it.cut == cut).flat_map(|it| &it.barred).copied()
+    }
+
+    fn with_runs_of(&mut self, cut: Digest, call: impl Fn(&mut Run)) {
+        for (&id, live) in self.runs.iter_mut().filter(|(_, it)| it.places.spec.cut == cut) {
+            call(&mut live.run);
+            self.news.push(id);
         }
     }
 
     /// Once no trial waits for a cut's keys, each of its suspects has been convicted or cleared.
     pub(super) fn release_suspects(&mut self) {
         let is_mended = |cut: &Digest| self.key_waits.values().all(|wait| wait.cut != *cut);
-        if self.benched.extract_if(.., |cut, _| is_mended(cut)).count() > 0 {
-            self.news.extend(self.runs.keys());
+        for (cut, all) in Vec::from_iter(self.benched.extract_if(.., |cut, _| is_mended(cut))) {
+            self.with_runs_of(cut, |run| all.iter().for_each(|&worker| run.reinstate(worker)));
         }
     }
 

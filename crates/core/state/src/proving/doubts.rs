@@ -11,7 +11,7 @@ use super::{
     Event, Proving,
     tasks::{Task, Work},
 };
-use crate::records::{DoubtRecord, encode, key};
+use crate::records::{DoubtRecord, encode, key, put};
 
 /// Identities can be made faster than they are judged. So while this many replays wait, strangers
 /// get no new request, and only what they owe already can add to the queue.
@@ -49,6 +49,9 @@ impl Proving {
         if !is_explained {
             let value = encode(&record);
             let key = key::doubt(Digest::of(&value));
+            for (number, piece) in record.bundle.iter().enumerate() {
+                self.emit(Event::Commit(vec![put(key::false_lot(record.job.run, number), piece)]));
+            }
             self.emit(Event::Commit(vec![Write::Put(key.clone(), value)]));
             self.doubts.insert(task.number, Doubt { key, record });
         }
@@ -63,8 +66,9 @@ impl Proving {
 
     /// The task is over, and its verdicts have been committed.
     pub(super) fn close_doubt(&mut self, task: u64) {
-        if let Some(Doubt { key, .. }) = self.doubts.remove(&task) {
-            self.emit(Event::Commit(vec![Write::Delete(key)]));
+        if let Some(Doubt { key, record }) = self.doubts.remove(&task) {
+            let pieces = (0..record.bundle.len()).map(|it| key::false_lot(record.job.run, it));
+            self.emit(Event::Commit(pieces.chain([key]).map(Write::Delete).collect()));
         }
     }
 

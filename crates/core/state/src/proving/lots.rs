@@ -2,18 +2,22 @@
 //!
 //! A batch's true lots are its *tab*, which is recorded as a run that is over. This leader does not
 //! take that run up while the batch is open, but any later one does, and so pays it.
-//! A false lot is recorded as a doubt, which any leader judges.
+//! A false lot is recorded as a doubt, which any leader judges. Its bytes are on record before the
+//! doubt is, so the trial needs nothing of the bucket but the circuit's shards.
 
+use bytes::Bytes;
 use rand::RngExt;
 use shardproof_protocol::Id;
 use shardproof_prover::Plan;
 
-use super::{
-    Event, Move, Proving,
-    tasks::{Task, Work},
-};
+use super::{Event, Move, Proving, tasks::Work};
 use crate::records::{DoubtRecord, Journal, RunRecord, key, put};
 use crate::spec::RunSpec;
+
+/// A commit has room for one piece of a bundle.
+const PIECE_BYTES: usize = 256 << 10;
+/// While so much awaits its trial in the metadata store, no worker gets a new lot.
+const MOST_BYTES_ON_RECORD: usize = 8 << 20;
 
 impl Proving {
     /// Records the lots so far, in place of any earlier record of this `tab`.
@@ -32,26 +36,29 @@ impl Proving {
         self.once_durable(tab.job.run, Move::Account);
     }
 
-    /// Records a false lot, under a new run and folder. Once its bundle is stored in that folder, the
-    /// task is for [`Self::open_trial`]. `None` if one lie of this worker is enough already.
-    pub fn accuse(&mut self, mut lot: DoubtRecord) -> Option<(Id, Task)> {
-        let liar = lot.false_lots_signer().filter(|liar| !self.convicts.contains(liar))?;
+    /// Records a false lot with its `bundle`, under a new run, unless one lie of this worker is
+    /// enough already. Its trial goes before other replays, since it is sure to convict.
+    pub fn accuse(&mut self, mut lot: DoubtRecord, bundle: &Bytes) {
+        let liar = lot.false_lots_signer().filter(|liar| !self.convicts.contains(liar));
+        let Some(liar) = liar else { return };
         let mut known = self.doubts.values().map(|it| &it.record);
         // The trial for another circuit may wait for a damaged shard.
         if known.any(|it| it.cut == lot.cut && it.false_lots_signer() == Some(liar)) {
-            return None;
+            return;
         }
         let folder = Id(self.rng.random());
         (lot.job.run, lot.upload) = (folder, folder);
+        lot.bundle = bundle.chunks(PIECE_BYTES).map(|piece| bundle.slice_ref(piece)).collect();
         let trial = self.task(folder, Work::Judge(Box::new(lot.clone())));
         self.record_doubt(&trial, lot);
-        Some((folder, trial))
-    }
-
-    /// It goes before other replays, since it is sure to convict.
-    pub fn open_trial(&mut self, trial: Task) {
         self.later.0.push_front(trial);
         self.start_later();
+    }
+
+    /// Whether more lots may go out, any of which may turn out false.
+    pub(crate) fn has_room_for_false_lots(&self) -> bool {
+        let pieces = self.doubts.values().flat_map(|it| &it.record.bundle);
+        pieces.map(Bytes::len).sum::<usize>() < MOST_BYTES_ON_RECORD
     }
 
     /// Whether a false lot of this run's batch awaits its trial. Like any other, one that lacks a key

@@ -97,8 +97,8 @@ pub enum Event {
     Proved(Id, Proved, BTreeSet<Address>),
     /// The run has no proof, for this reason.
     Failed(Id, FailureRecord),
-    /// The run cannot be taken up, though its witness may be whole.
-    JournalLost(Id),
+    /// The run cannot go on, though a fresh one might.
+    Stuck(Id),
     /// For the run's timeline.
     Lied { run: Id, worker: Address, request: Digest },
     /// Its record has been committed.

@@ -111,7 +111,8 @@ impl Proving {
         let (id, _handling) = (spec.job.run, Handling(spec.job.run));
         self.accept_lots(&spec.job);
         if !self.has_whole_journal(id) {
-            return self.emit(Event::JournalLost(id));
+            tracing::error!(run = %id, "its journal is damaged");
+            return self.emit(Event::Stuck(id));
         }
         self.report_progress(id);
         self.once_durable(id, Move::TakeUp(Box::new(spec), manifest));
@@ -271,7 +272,8 @@ impl Proving {
         self.emit(Event::Proved(id, proved, signers));
     }
 
-    fn insert(&mut self, run: Run, places: Places) -> &mut Live {
+    fn insert(&mut self, mut run: Run, places: Places) -> &mut Live {
+        self.barred(places.spec.cut).for_each(|worker| run.suspend(worker));
         let assignment = run.assignment();
         let mut workload = places.workload(&assignment.plan);
         self.rules.instruments.iter().for_each(|instruments| instruments.rescale(&mut workload));

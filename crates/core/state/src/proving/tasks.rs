@@ -126,6 +126,7 @@ impl Compute {
             key_bytes: keys.map(|(_, key)| key.bytes).collect(),
             slices: places.of_chunk(request.place.chunk)?,
             memory_bytes: self.memory_bytes()?,
+            bundle: Vec::new(),
         })
     }
 }

@@ -9,8 +9,8 @@ use shardproof_protocol::{Address, Id};
 use shardproof_writes::REBUILT;
 
 use super::{
-    CalculatorRecord, CircuitLife, Cut, DoubtRecord, EntryRecord, FeedHead, JobRecord, Journal,
-    KeptRecord, SpanningRecord, Stored, UploadRecord, Verdicts, decode,
+    CalculatorRecord, CircuitLife, Convict, Cut, DoubtRecord, EntryRecord, FeedHead, JobRecord,
+    Journal, KeptRecord, SpanningRecord, Stored, UploadRecord, Verdicts, decode,
 };
 use crate::time::Time;
 
@@ -79,7 +79,7 @@ pub struct ProvingRecords {
     pub unsolved: BTreeSet<Id>,
     /// By key.
     pub doubts: BTreeMap<String, DoubtRecord>,
-    /// The keys of entries whose run has its receipt.
+    /// The keys of entries whose run has its receipt, and of false lots that have no doubt.
     pub strays: Vec<String>,
     /// Without those of the archive, until they are loaded.
     pub verdicts: Verdicts,
@@ -102,6 +102,8 @@ pub struct Records {
     pub proving: ProvingRecords,
     /// See [`Standing`](shardproof_scheduler::Standing).
     pub proven: BTreeMap<Address, u64>,
+    /// The convicts of other cells.
+    pub banned: Vec<Convict>,
     /// How many were set aside. They stay in the store, where they can be mended.
     pub unreadable: u64,
     /// Whether one of those may be all that names a witness or a journal.
@@ -161,6 +163,8 @@ impl Records {
             // Its key keeps its place in the feed, and its worker out.
             ["verdict", ..] => {}
             ["run" | "doubt" | "upload" | "proven" | "time-left", _] => {}
+            // Its trial then finds the bundle cut short.
+            ["false-lot", _, _] => {}
             // Its tenant is told to register it again.
             ["calculator", _, _] => {}
             // Its circuit passes for an inherited one.
@@ -205,6 +209,7 @@ impl Records {
             ["revoked", worker, expires] => {
                 self.ledger.revoked.insert(worker.parse()?, expires.parse()?);
             }
+            ["banned", worker] => self.banned.push(Convict(worker.parse()?)),
             ["cell", _, deployment] => self.ledger.directory.cells.push(deployment.parse()?),
             ["home", tenant, cell] => {
                 self.ledger.directory.homes.insert(tenant.into(), cell.parse()?);
@@ -223,6 +228,14 @@ impl Records {
                 self.proving.unsolved.extend(run);
             }
             ["doubt", _] => drop(self.proving.doubts.insert(key.into(), decode(value)?)),
+            // These sort after their doubt, and in order.
+            ["false-lot", run, _] => {
+                let run: Id = run.parse()?;
+                match self.proving.doubts.values_mut().find(|it| it.job.run == run) {
+                    Some(doubt) => doubt.bundle.push(decode(value)?),
+                    None => self.proving.strays.push(key.into()),
+                }
+            }
             ["verdict", ..] => self.proving.verdicts.add(key, value)?,
             ["verdict-page-count"] => self.proving.verdicts.add_count(value)?,
             ["receipt", number] => {

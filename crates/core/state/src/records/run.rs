@@ -174,16 +174,19 @@ pub struct DoubtRecord {
     pub cut: Digest,
     /// Whose folder holds the slices.
     pub upload: Id,
-    /// Encoded. It is empty for a false lot, whose one slice is its bundle without the shards.
+    /// Encoded. It is empty for a false lot.
     pub request: Bytes,
     /// With only the digests of their answers.
     pub replies: Vec<Testimony>,
     /// The length of each key that the request reads.
     pub key_bytes: Vec<u64>,
-    /// Those of its chunk.
+    /// Those of its chunk. In format 8 a false lot had its bundle as one.
     pub slices: Vec<SliceRef>,
     /// What the replay takes.
     pub memory_bytes: u64,
+    /// A false lot's bundle without the shards, in pieces. Each is a record of its own.
+    #[serde(skip)]
+    pub bundle: Vec<Bytes>,
 }
 
 impl DoubtRecord {

@@ -4,7 +4,6 @@
 //! They change only if the stores are restored from a backup, which a reader of receipts is told.
 
 use std::future::ready;
-use std::ops::Range;
 
 use axum::extract::{Path, Query, State};
 use axum::http::header::{CONTENT_LENGTH, CONTENT_TYPE};
@@ -23,7 +22,7 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 
 use super::auth::{Caller, Overseer};
 use super::error::{Answer, refuse};
-use super::fleet::InCell;
+use super::fleet::{InCell, other_cells};
 use super::{Api, body::Binary};
 use crate::intake::store_error;
 
@@ -116,8 +115,8 @@ async fn get_evidence(
     let allowance = api.intake.allowances.of(caller.account());
     let leader = api.node.leader()?;
     if !leader.verdict_with(digest).await?.is_some_and(|verdict| is_visible(&caller, &verdict)) {
-        let cells = unnamed_cells(&api, &leader, named, caller.tenant()).await?;
-        return evidence_elsewhere(&api, 1..cells, digest, &headers).await;
+        let others = other_cells(&api, caller.tenant().map(|_| api.node.cell()).or(named.cell));
+        return evidence_elsewhere(&api, others.await?, digest, &headers).await;
     }
     let shop = &leader.shop;
     let size = evidence::size(shop, digest).await.map_err(store_error)?;
@@ -128,7 +127,7 @@ async fn get_evidence(
 /// It is not found only if every cell says so.
 async fn evidence_elsewhere(
     api: &Api,
-    cells: Range<u32>,
+    cells: impl Iterator<Item = u32>,
     digest: Digest,
     headers: &HeaderMap,
 ) -> Answer<Response> {

@@ -1,6 +1,6 @@
 //! The state of the service, for operators and their machines.
 
-use std::{collections::BTreeSet, ops::Range};
+use std::collections::BTreeSet;
 
 use axum::http::{HeaderMap, header::AUTHORIZATION};
 use axum::response::IntoResponse;
@@ -95,7 +95,7 @@ async fn list_workers(
     responses((status = OK, body = Revocation, description = "It is durable")))]
 async fn revoke(State(api): State<Api>, _: Overseer, body: Incoming) -> Answer<Json<Revocation>> {
     let revocation = strict_json(body, 1 << 10).await?;
-    api.cells.revoke(revocation).await?;
+    api.cells.revoke(&api.node, revocation).await?;
     Ok(Json(revocation))
 }
 
@@ -136,10 +136,15 @@ async fn of_other_cells<T: DeserializeOwned>(
     try_join_all(answers).await?.iter().map(|answer| parse(answer)).collect()
 }
 
-/// The cells beyond this one that a call is for: none if it has `named` one.
-pub(super) async fn other_cells(api: &Api, named: Option<u32>) -> Answer<Range<u32>> {
-    let leader = api.node.leader()?;
-    Ok(1..if named.is_some() { 1 } else { api.cells.all_nodes(&leader).await?.len() as u32 })
+/// The cells beside this one that a call is for: none if it has `named` one.
+pub(super) async fn other_cells(api: &Api, named: Option<u32>) -> Answer<std::vec::IntoIter<u32>> {
+    let (leader, own) = (api.node.leader()?, api.node.cell());
+    let count = match (named, own) {
+        (Some(_), _) => 0,
+        (None, 0) => api.cells.all_nodes(&leader).await?.len() as u32,
+        (None, _) => api.cells.count(),
+    };
+    Ok(Vec::from_iter((0..count).filter(|&cell| cell != own)).into_iter())
 }
 
 pub(super) fn parse<T: DeserializeOwned>(answer: &[u8]) -> Answer<T> {

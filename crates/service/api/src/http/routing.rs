@@ -1,7 +1,8 @@
 //! Sends each call to the routes of its cell. If another coordinator leads that, they forward it.
 //!
 //! A tenant's token names its cell, and so does an operator's `?tenant=`. Any other call is for the
-//! cell in `?cell=`, or else for cell 0.
+//! cell in `?cell=`, or else for cell 0. While that is away, another takes the calls that need no list of
+//! the cells.
 
 use std::sync::{Arc, RwLock};
 use std::time::Duration;
@@ -19,6 +20,8 @@ use tower::ServiceExt;
 use super::Api;
 use super::auth::{Caller, Holders};
 use super::error::{Answer, refuse};
+
+const FOR_ANY_CELL: [&str; 4] = ["/v1/revocations", "/v1/capacity", "/v1/drains", "/v1/evidence/"];
 
 pub struct Front {
     pub cells: Cells,
@@ -71,6 +74,9 @@ impl Front {
             (Some(Caller::Tenant(name)), _) => self.cells.home(&name, true).await?,
             (Some(Caller::Operator), Some(name)) if Tokens::is_name(&name) => {
                 self.cells.home(&name, false).await?
+            }
+            _ if cell.is_none() && FOR_ANY_CELL.iter().any(|it| path.starts_with(it)) => {
+                return Ok(self.cells.first_serving());
             }
             _ => return self.listed(cell.unwrap_or(0)).await,
         };

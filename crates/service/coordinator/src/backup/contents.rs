@@ -561,6 +561,7 @@ mod tests {
             key_bytes: Vec::new(),
             slices: vec![slice],
             memory_bytes: 0,
+            bundle: Vec::new(),
         };
         let records = Records::parse(vec![(key::doubt(digest), encode(&doubt))]).unwrap();
         let copier = Copier::new(Some(from), to.clone(), Deployment::default()).await.unwrap();

@@ -4,6 +4,7 @@
 //! it changes. That has two slots, so a leader that dies while posting leaves the former one whole.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -18,8 +19,12 @@ use crate::{Leader, Node, ledger::Revoked};
 
 const STATUS: &str = "status";
 const READING_PERIOD: Duration = Duration::from_millis(200);
-/// A service of one cell posts nothing. Its standbys look so often whether a second has been added.
+/// A service of one cell posts nothing but revocations. Until then its standbys look so often.
 const LONE_READING_PERIOD: Duration = Duration::from_secs(3);
+/// A cell whose status has stood still for so long is taken to have no leader.
+pub(super) const SILENCE: Duration = Duration::from_millis(1500);
+/// A cell whose notices could not be read for so long may have bans that this coordinator lacks.
+const OUT_OF_REACH: Duration = Duration::from_secs(3);
 
 /// What other cells must know of this one. A mark holds all of it before it is posted.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -102,10 +107,14 @@ impl Cells {
     pub(super) async fn keep_reading(&self, node: &Node) -> ! {
         let mut known = None;
         loop {
-            match read(&*node.metadata, known.as_ref()).await {
+            let posting = read(&*node.metadata, known.as_ref()).await;
+            match posting.inspect(|_| self.seats()[node.cell() as usize].reached = Instant::now()) {
                 Ok(Some(posting)) => {
-                    known = Some(posting);
+                    let (register, before) = (posting.register.clone(), known.replace(posting));
                     self.seats()[node.cell() as usize].posting.clone_from(&known);
+                    if before.is_none_or(|it| !Arc::ptr_eq(&it.register, &register)) {
+                        self.keep_revocations(&register.revoked).await;
+                    }
                 }
                 Ok(None) if node.cell() == 0 && known.is_none() => {
                     let has_listed = || node.leader().ok().filter(Leader::has_listed_a_cell);
@@ -115,6 +124,33 @@ impl Cells {
             }
             sleep(READING_PERIOD).await;
         }
+    }
+
+    /// Tells each node which other cells' notices cannot be read. A leader then makes way for a
+    /// standby that can read them.
+    pub(super) async fn watch_reach(&self) -> ! {
+        until(READING_PERIOD, || (self.count() > 1).then_some(())).await;
+        let mut logged = Vec::new();
+        loop {
+            sleep(READING_PERIOD).await;
+            let seats = self.seats();
+            let unread = seats.iter().filter(|seat| seat.reached.elapsed() > OUT_OF_REACH);
+            let unread = Vec::from_iter(unread.map(|seat| seat.node.cell()));
+            for node in seats.iter().map(|seat| &seat.node) {
+                let others = unread.iter().filter(|&&cell| cell != node.cell());
+                node.vitals.unread_cells.store(others.map(|cell| 1 << cell).sum(), Relaxed);
+            }
+            if !unread.is_empty() && unread != logged {
+                tracing::warn!("cannot read the bans and revocations of the cells {unread:?}");
+            }
+            logged = unread;
+        }
+    }
+
+    /// For how long this cell's status has not been seen to change.
+    pub(super) fn stillness(&self, cell: u32) -> Duration {
+        let seat = &self.seats()[cell as usize];
+        seat.posting.as_ref().map_or(seat.opened, |it| it.changed).elapsed()
     }
 }
 

@@ -1,5 +1,5 @@
 //! What each cell's leader does about the other cells: it takes in their registers, and posts its own.
-//! With one cell it posts nothing.
+//! With one cell it posts only once it has a revocation, for its standbys to keep.
 
 use std::convert::Infallible;
 use std::sync::{Arc, Mutex};
@@ -10,14 +10,12 @@ use shardproof_protocol::api::ApiError;
 use shardproof_store::Sealed;
 use tokio::time::{Instant, sleep};
 
-use super::board::{Posting, Register, Status};
+use super::board::{Posting, Register, SILENCE, Status};
 use super::{Cells, GLANCE, PATIENCE, homes::Homes, plan::Muster, unavailable, until};
 use crate::{Leader, Node, core::Core};
 
 const LOOKING_PERIOD: Duration = Duration::from_millis(100);
 const STATUS_PERIOD: Duration = Duration::from_millis(500);
-/// A cell whose status has stood still for so long is taken to have no leader.
-const SILENCE: Duration = Duration::from_millis(1500);
 /// A register that has not changed is posted again so often, in case the store has damaged it.
 const REPOSTING_PERIOD: Duration = Duration::from_secs(30);
 
@@ -58,6 +56,7 @@ impl Cells {
 impl Liaison<'_> {
     async fn run(&self) -> Result<(), ApiError> {
         let (cells, leader, is_first) = (self.cells, self.leader, self.node.cell() == 0);
+        cells.recall_revocations(leader).await?;
         if is_first {
             if leader.is_restored() {
                 cells.survey(leader, self.term).await?;
@@ -123,7 +122,11 @@ impl Liaison<'_> {
         let demand = former.as_ref().map(|status| status.muster.demand).unwrap_or_default();
         let (mut pointer, mut posted) = (former.map(|status| status.register), None);
         if self.node.cell() == 0 && pointer.is_none() {
-            until(LOOKING_PERIOD, || self.leader.has_listed_a_cell().then_some(())).await;
+            let has_readers = || {
+                self.leader.has_listed_a_cell()
+                    || self.node.metadata.has_standbys() && self.leader.has_revocations()
+            };
+            until(LOOKING_PERIOD, || has_readers().then_some(())).await;
         }
         // Until cell 0 has been read, the former leader's word stands. Bans must not wait for that.
         let former = match pointer {

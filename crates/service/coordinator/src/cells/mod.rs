@@ -11,18 +11,20 @@ mod homes;
 mod liaison;
 mod plan;
 mod progress;
+mod revocations;
 mod shares;
 mod site;
 mod spreading;
 mod travel;
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use anyhow::ensure;
 use futures::{FutureExt, StreamExt, channel::mpsc};
 use shardproof_protocol::Id;
-use shardproof_protocol::api::{ApiError, ErrorCode, MAX_CELLS, Revocation};
+use shardproof_protocol::api::{ApiError, ErrorCode, MAX_CELLS};
 use shardproof_store::{Blobs, Metadata, Sealed, SeenMarks};
 use tokio::time::{Instant, sleep, timeout};
 use tracing::Instrument;
@@ -30,7 +32,7 @@ use tracing::Instrument;
 use self::board::{Posting, Register};
 pub use self::site::{Site, StoreSite, seen_marks_file};
 use crate::records::key;
-use crate::{Leader, Node, Policy, Workshop, ledger::is_revoked};
+use crate::{Leader, Node, Policy, Workshop, ledger::Revoked};
 
 /// Between two looks at something in this process.
 const GLANCE: Duration = Duration::from_millis(10);
@@ -65,12 +67,18 @@ pub struct Cells {
     seats: Arc<Mutex<Vec<Seat>>>,
     /// Held while a cell is founded.
     founding: Arc<tokio::sync::Mutex<()>>,
+    /// This coordinator's own copy.
+    revoked: Arc<tokio::sync::Mutex<Revoked>>,
+    /// While there is one cell, the latest of our terms that has placed each tenant there.
+    natives: Arc<Mutex<BTreeMap<String, (Id, u64)>>>,
 }
 
 /// This coordinator's part in one cell.
 struct Seat {
     node: Node,
     opened: Instant,
+    /// When the cell's metadata store last answered a read of the notices.
+    reached: Instant,
     /// What the cell's leaders have posted.
     posting: Option<Posting>,
     /// Our latest term there that has taken in the other cells' registers.
@@ -79,7 +87,8 @@ struct Seat {
 
 impl Seat {
     fn new(node: Node) -> Self {
-        Self { node, opened: Instant::now(), posting: None, informed: None }
+        let now = Instant::now();
+        Self { node, opened: now, reached: now, posting: None, informed: None }
     }
 }
 
@@ -87,7 +96,16 @@ impl Cells {
     /// `first` is the node of cell 0. The others are opened by [`Self::run`], as it learns of them.
     pub fn new(advertise: &str, first: Node, site: impl Site + 'static) -> Self {
         let seats = Arc::new(Mutex::new(vec![Seat::new(first)]));
-        Self { advertise: advertise.into(), site: Arc::new(site), seats, founding: Arc::default() }
+        let revoked = site.revocations_file().map(|it| revocations::load(&it)).unwrap_or_default();
+        let (revoked, (founding, natives)) = (Arc::new(revoked.into()), <_>::default());
+        Self {
+            advertise: advertise.into(),
+            site: Arc::new(site),
+            seats,
+            founding,
+            revoked,
+            natives,
+        }
     }
 
     /// How many this coordinator knows of. It learns of a new one within a moment.
@@ -166,6 +184,7 @@ impl Cells {
                 () = shutdown.clone() => Ok(()),
                 failed = open_all => failed,
                 never = self.spread() => never,
+                never = self.watch_reach() => never,
             }
         };
         futures::try_join!(until_shutdown, running.map(Ok)).map(drop)
@@ -215,13 +234,15 @@ impl Cells {
         let mut home = posted(0);
         if let (None, Ok(leader)) = (home, self.node(0).leader()) {
             self.await_directory(&leader).await?;
-            if !leader.has_listed_a_cell() {
+            if !leader.has_listed_a_cell() && (!is_own || self.settle(&leader, tenant).await?) {
                 return Ok(Some(0));
             }
+            let away =
+                Vec::from_iter((1..self.count()).filter(|&it| self.stillness(it) > PATIENCE));
             let tenant = tenant.to_owned();
             leader.heard().await;
             let place = move |ledger: &mut crate::ledger::Ledger| match is_own {
-                true => Some(ledger.place(&tenant)),
+                true => Some(ledger.place(&tenant, &away)),
                 false => ledger.home(&tenant),
             };
             home = leader.call(|core| core.ledger(place)).await?;
@@ -237,19 +258,25 @@ impl Cells {
         Ok(home)
     }
 
-    /// At the leader of cell 0. Returns once every cell has recorded the revocation.
-    pub async fn revoke(&self, revocation: Revocation) -> Result<(), ApiError> {
-        let leader = self.node(0).leader()?;
-        leader.revoke(revocation).await?;
-        self.await_list(&leader).await?;
-        // A cell that is listed later finds it in the register that lists the cell.
-        for cell in 1..leader.cell_count().await? {
-            let has_it =
-                |it: Arc<Register>| is_revoked(&it.revoked, revocation.worker, revocation.expires);
-            let why = || format!("cell {cell} has yet to record the revocation; send it again");
-            patiently(|| self.register(cell).is_some_and(has_it), why).await?;
+    /// Has a tenant of the only cell stay there, even if it only reads. Returns false if a second
+    /// cell has come first. No answer of the leader's overtakes this commit.
+    async fn settle(&self, leader: &Leader, tenant: &str) -> Result<bool, ApiError> {
+        let natives = || self.natives.lock().expect("no holder panics");
+        let (term, name) = ((leader.history, leader.epoch), tenant.to_owned());
+        if natives().get(tenant) == Some(&term) {
+            return Ok(true);
         }
-        Ok(())
+        let settle = move |ledger: &mut crate::ledger::Ledger| {
+            !ledger.is_one_of_several() && ledger.place(&name, &[]) == 0
+        };
+        let is_settled = leader.peek(|driver| driver.core.ledger(settle)).await?;
+        natives().extend(is_settled.then(|| (tenant.into(), term)));
+        Ok(is_settled)
+    }
+
+    /// The first cell whose leader is posting. It answers for all cells where cell 0 need not.
+    pub fn first_serving(&self) -> u32 {
+        (0..self.count()).find(|&cell| self.stillness(cell) < board::SILENCE).unwrap_or(0)
     }
 
     /// At the leader of cell 0. Returns once there are `count` cells.

@@ -13,6 +13,11 @@ pub trait Site: Send + Sync {
     /// While this coordinator leads cell 0, it adds cells until there are so many.
     fn wanted(&self) -> u32;
 
+    /// Where this coordinator keeps its own copy of the revocations, if it has a disk.
+    fn revocations_file(&self) -> Option<PathBuf> {
+        None
+    }
+
     /// The cell's stores, founded or not.
     async fn stores(&self, cell: u32) -> Result<(Arc<dyn Metadata>, Blobs), Error>;
 
@@ -56,6 +61,10 @@ pub fn seen_marks_file(first: &Path, listed: Id) -> PathBuf {
 impl Site for StoreSite {
     fn wanted(&self) -> u32 {
         self.wanted
+    }
+
+    fn revocations_file(&self) -> Option<PathBuf> {
+        Some(self.seen_marks.with_added_extension("revoked"))
     }
 
     async fn stores(&self, cell: u32) -> Result<(Arc<dyn Metadata>, Blobs), Error> {

@@ -38,8 +38,12 @@ impl Leader {
 
     /// Takes over another cell's convicts and revocations. Their sessions here end at once.
     pub(crate) async fn take_bans(&self, convicts: Vec<Convict>, revoked: Revoked) -> Result<()> {
-        self.peek(|driver| driver.core.fleet(|fleet| fleet.ban_from_elsewhere(convicts))).await?;
+        self.peek(|driver| driver.core.adopt_bans(convicts)).await?;
         self.with_revocations(move |ledger| ledger.adopt_revocations(&revoked)).await
+    }
+
+    pub(crate) fn has_revocations(&self) -> bool {
+        !self.revoked.borrow().is_empty()
     }
 
     pub(crate) fn is_restored(&self) -> bool {

@@ -10,7 +10,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::{BoxFuture, try_join, try_join_all};
+use futures::future::{BoxFuture, try_join_all};
 use futures::stream::{BoxStream, FuturesUnordered};
 use futures::{StreamExt, TryFutureExt, channel::mpsc};
 use shardproof_accountable::Testimony;
@@ -20,13 +20,11 @@ use shardproof_prover::Examiner;
 use tokio::sync::oneshot;
 
 use super::{Leader, Result, term_over, unavailable};
-use crate::keys::{self, SliceRef};
 use crate::records::{Calculated, DoubtRecord};
-use crate::{core::Core, proving::slice_source, spec::RunSpec, time::Time};
+use crate::{core::Core, spec::RunSpec, time::Time};
 
 /// A reply waits so long for others to be examined with.
 const GATHERING: Duration = Duration::from_millis(100);
-const AFTER_A_FAILED_WRITE: Duration = Duration::from_millis(250);
 /// A trial holds a shard's bytes, its decoded form, a witness's values in it, and the bundle.
 const MEMORY_A_SHARD_BYTE: u64 = 8;
 
@@ -157,8 +155,6 @@ impl Tab {
         let job = lot.job.clone();
         let unread = vec![Bytes::new(); lot.shards.len()];
         let bundle = Bytes::from(FalseLot::new(lot, &reply, unread).to_bytes());
-        let (digest, bytes) = (Digest::of(&bundle), bundle.len() as u64);
-        let slice = SliceRef { digest, bytes, pack: digest, offset: 0 };
         let key_bytes = Vec::from_iter(key.chunks.iter().map(|it| it.shard_bytes));
         let record = DoubtRecord {
             job,
@@ -168,19 +164,10 @@ impl Tab {
             replies: vec![Testimony::from(&reply).brief()],
             memory_bytes: MEMORY_A_SHARD_BYTE * key_bytes.iter().sum::<u64>(),
             key_bytes,
-            slices: vec![slice],
+            slices: Vec::new(),
+            bundle: Vec::new(),
         };
-        let accused = leader.call(|core| core.proving(|it| it.accuse(record)));
-        let Some((folder, trial)) = accused.await? else { return Ok(()) };
-        let copies = [keys::pack(folder, digest), keys::spare(&[slice_source(folder, slice)])];
-        let put = |copy| leader.shop.blobs.put(String::as_str(copy), bundle.clone());
-        while let Err(error) = try_join(put(&copies[0]), put(&copies[1])).await {
-            tracing::warn!("a false lot will be stored later: {error}");
-            if tokio::time::timeout(AFTER_A_FAILED_WRITE, leader.ended()).await.is_ok() {
-                return Err(term_over());
-            }
-        }
-        leader.peek(|driver| driver.core.proving(|it| it.open_trial(trial))).await
+        leader.call(move |core| core.proving(|it| it.accuse(record, &bundle))).await
     }
 
     async fn amend(&self, change: impl FnOnce(&mut Calculated) + Send + 'static) {

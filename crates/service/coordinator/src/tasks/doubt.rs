@@ -40,7 +40,10 @@ pub(super) async fn judge(
 
 async fn judge_lot(shop: &Workshop, doubt: &DoubtRecord) -> Result<Conviction, Setback> {
     let stored = Vec::from_iter(doubt.slices.iter().map(|&it| slice_source(doubt.upload, it)));
-    let stored = fetch(shop, &stored).await?.concat();
+    let stored = match stored.is_empty() {
+        true => doubt.bundle.concat(),
+        false => fetch(shop, &stored).await?.concat(),
+    };
     let mut bundle = FalseLot::from_bytes(&stored).map_err(Setback::lost)?;
     let shards = bundle.lot.shards.iter().map(|&digest| Input { kind: InputKind::Shard, digest });
     let shards = shards.zip(doubt.key_bytes.clone()).map(|it| (it.0.kind, key_source(it)));

@@ -548,25 +548,45 @@ async fn it_cannot_fail_the_next_job_of_its_own() {
     }
 }
 
+/// Worker 0 is benched, and a second job has waited for long enough to be given to it.
+async fn with_only_a_benched_worker(script: Script, has_sitter: bool) -> Service {
+    let mut service = Service::start(1).await;
+    service.damage_shards().await;
+    service.run(2 * SECOND, first_lies).await;
+    if has_sitter {
+        service.join(1);
+    }
+    service.submit(1).await;
+    service.run(30 * SECOND, script).await;
+    service
+}
+
 #[tokio::test]
 async fn but_a_job_that_nobody_else_answers_is_given_to_it_and_ends() {
-    let lies: Script = |worker, it| if worker == 0 { first_lies(0, it) } else { Vec::new() };
     let is_true: Script = |worker, it| if worker == 0 { truth(0, it) } else { Vec::new() };
-    for (script, has_sitter, ends) in
-        [(is_true, false, (1, 1)), (is_true, true, (1, 1)), (lies, true, (0, 2))]
-    {
-        let mut service = Service::start(1).await;
-        service.damage_shards().await;
-        service.run(2 * SECOND, first_lies).await;
-        if has_sitter {
-            service.join(1);
-        }
-        service.submit(1).await;
-        service.run(30 * SECOND, script).await;
+    for has_sitter in [false, true] {
+        let mut service = with_only_a_benched_worker(is_true, has_sitter).await;
         let all = service.core.overview();
-        assert_eq!((all.proofs, all.failures), ends);
+        assert_eq!((all.proofs, all.failures), (1, 1));
         service.mend_shards().await;
         assert_eq!(service.faulty(), 1);
+    }
+}
+
+#[tokio::test]
+async fn if_it_lies_again_that_job_waits_for_an_honest_worker() {
+    let lies: Script = |worker, it| if worker == 1 { Vec::new() } else { first_lies(worker, it) };
+    for has_sitter in [false, true] {
+        let mut service = with_only_a_benched_worker(lies, has_sitter).await;
+        service.asked.clear();
+        service.run(30 * SECOND, lies).await;
+        assert!(service.asked.iter().all(|it| it.0 != 0), "it has had its one chance");
+        service.join(2);
+        service.run(30 * SECOND, lies).await;
+        let all = service.core.overview();
+        assert_eq!((all.proofs, all.failures, all.failed_attempts), (1, 1, 2));
+        service.mend_shards().await;
+        assert!(service.faulty() == 1 && service.receipts() == 3 && service.keeps_nothing());
     }
 }
 

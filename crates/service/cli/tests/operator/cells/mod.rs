@@ -3,6 +3,7 @@
 mod backup;
 mod feeds;
 mod losses;
+mod outages;
 mod partition;
 mod spans;
 mod wrong_backups;

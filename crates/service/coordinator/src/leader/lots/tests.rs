@@ -12,9 +12,10 @@ use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 
 use super::*;
+use crate::keys::SliceRef;
 use crate::ledger::{FinishedUpload, Prior};
 use crate::records::{Statement, Stored};
-use crate::{Policy, Workshop, driver::Driver, leader::Session};
+use crate::{Policy, Workshop, driver::Driver, keys, leader::Session};
 
 const CIRCUIT: Digest = Digest([1; 32]);
 const COST: u64 = 1000;
@@ -137,9 +138,16 @@ impl Rig {
         (self.leader, self.driver) = elect(&self.store, self.leader.shop.blobs.clone()).await;
     }
 
+    async fn lose_uploads(&self) {
+        let blobs = &self.leader.shop.blobs;
+        for blob in blobs.list(keys::UPLOADS).await.unwrap() {
+            blobs.put(&blob, "damaged".into()).await.unwrap();
+        }
+    }
+
     /// All of them, once no run and no doubt is left.
     async fn receipts(&self) -> Vec<Receipt> {
-        for kind in ["doubt/", "run/"] {
+        for kind in ["doubt/", "false-lot/", "run/"] {
             while self.leader.call(|_| ()).await.is_ok()
                 && !self.store.scan(kind).await.unwrap().is_empty()
             {
@@ -219,7 +227,7 @@ async fn the_next_leader_convicts_for_a_false_lot_before_it_pays_for_that_batch(
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_liar_is_convicted_and_unpaid_though_a_shard_and_a_copy_of_its_lot_were_damaged() {
+async fn a_liar_is_convicted_and_unpaid_though_a_shard_and_all_uploads_were_damaged() {
     let (mut rig, tab) = Rig::start().await;
     let (blobs, shard) = (rig.leader.shop.blobs.clone(), Bytes::from(rig.cut.shards[0].clone()));
     blobs.put(&keys::key(Digest::of(&shard)), "damaged".into()).await.unwrap();
@@ -227,7 +235,7 @@ async fn a_liar_is_convicted_and_unpaid_though_a_shard_and_a_copy_of_its_lot_wer
     rig.answer(rig.truth()).await;
     rig.answer(junk()).await;
     drop((sound.count().await, tab));
-    blobs.put(&blobs.list(keys::UPLOADS).await.unwrap()[0], "damaged".into()).await.unwrap();
+    rig.lose_uploads().await;
     tokio::time::sleep(Duration::from_secs(10)).await;
     blobs.put(&keys::key(Digest::of(&shard)), shard).await.unwrap();
     assert!(rig.is_convicted().await);
@@ -259,4 +267,19 @@ async fn one_bundle_is_filed_however_many_false_lots_a_worker_has_answered() {
     assert!(rig.is_convicted().await);
     let filed = rig.leader.shop.blobs.list(keys::EVIDENCE).await.unwrap();
     assert_eq!(filed.len(), 2, "a bundle has two copies");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_false_lot_on_record_convicts_though_nothing_of_it_is_in_the_bucket() {
+    for bytes in [1, 500 << 10] {
+        let (mut rig, tab) = Rig::start().await;
+        let shop = rig.leader.shop.clone();
+        let _all = shop.memory.take(u64::MAX).await;
+        let sound = rig.offer(&tab, 1).await.unwrap();
+        rig.answer(Lot::answer(&[vec![0; bytes]])).await;
+        sound.count().await;
+        rig.lose_uploads().await;
+        rig.fail_over().await;
+        assert!(rig.is_convicted().await);
+    }
 }

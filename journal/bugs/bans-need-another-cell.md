@@ -1,0 +1,20 @@
+# Bans and revocations depended on another cell
+
+**Found by.** Independent tests of suspected losses, and of a cluster under load and faults.
+
+| how it showed | cause | fix |
+|---|---|---|
+| A coordinator restarted while cell 1's etcd was down. Cell 1's convict then proved a batch in cell 0. | A cell held the others' bans only in memory. | Each cell records them, under `banned/`. |
+| Cell 1's leader lost its link to cell 0's etcd. A minute later it still paid a convict and a revoked worker, and its new tenants got no service. | The last notices stood for ever, and nothing was logged. | Each coordinator notes the cells that it cannot read, and a leader makes way for a standby that reads more. |
+| While cell 0 had no leader, no cell applied a revocation. | The call went to that leader alone. | Any cell's leader records it, and the others adopt it from that cell's register. |
+| After both stores were restored from a backup, a revoked worker proved a batch. | Revocations were only in the stores. | Each coordinator keeps them beside its seen marks, and gives them to each of its terms. A lone cell posts them for its standbys. |
+
+**The same mistake elsewhere.** `/v1/capacity`, `/v1/drains` and `/v1/evidence` also went to cell 0 unless they named a cell. They now go to the first cell whose leader is posting. And cell 0 gave new tenants to a cell that had been away for any time. It now passes over one that has been silent for 10 s.
+
+**Not done.** A cell could admit no worker while it cannot read another's bans. Then one cell's outage would stop them all, and a worker that is already there may be the convict. So a verdict that no other cell has read before its store went away bans nobody elsewhere until that store is back. Its worker's answers are checked there like anybody's.
+
+Bans are not kept on the coordinators' disks. After a restore they would mark workers as faulty with no verdict or evidence to show.
+
+**Cost.** One small record for each convict in each other cell, which is never archived. One synced file on each coordinator for each revocation. A revocation outlasts a restore only if a coordinator that has kept its disk leads.
+
+**Tests.** `cells/outages.rs` in the operator's tests.
