@@ -126,7 +126,7 @@ impl Tab {
     pub async fn close(&self) {
         self.in_core(|account, core| {
             let tab = account.take().and_then(|owed| account.bill(owed));
-            tab.into_iter().for_each(|tab| core.ledger(|it| it.credit_lots(tab)));
+            core.ledger(|it| it.credit_lots(tab.unwrap_or_else(|| account.spec.clone())));
         })
         .await;
     }
