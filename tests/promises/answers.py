@@ -2,9 +2,10 @@
 
 import collections
 
-from programs import owner_of
+from programs import SPANS, owner_of
 
 NEVER = float("inf")
+AFTERMATH_S = 15
 FINAL = ("published", "skipped", "spanned")
 RANK = {"missing": 0, "queued": 0, "proving": 0, "failed": 1, "proved": 1, **dict.fromkeys(FINAL, 2)}
 LIVE, WRITES = ("queued", "proving"), ("submit", "open", "cancel", "retry", "skip")
@@ -59,6 +60,15 @@ def is_in_doubt(call):
     return call.get("sent", True) and (call["status"] is None or code_of(call) == "unavailable")
 
 
+def is_excuse(fault):
+    return not fault.get("staged") or fault.get("disturbs")
+
+
+def may_act(call, t0, t1):
+    """Whether the call can have taken effect between those times."""
+    return call["t0"] < t1 and (is_in_doubt(call) or call["status"] == 200 and call["t1"] > t0)
+
+
 def went_back(items, before, after):
     """Pairs (a, b) where a ended before b began, and yet before(a) > after(b)."""
     ended, top, at = sorted(items, key=lambda item: item.t1), None, 0
@@ -101,6 +111,11 @@ class View:
                 ),
             )
         )
+
+    def count(self, promise, case, is_judged=True):
+        """Notes a case in which a breach would have shown. One that is excused or skipped does not count."""
+        if is_judged:
+            self.record.cases[promise].add(case)
 
     def bound(self, line, low, high, what):
         self.frontier[line["who"]].append(Bound(line["t0"], line["t1"], line["n"], low, high, what))
@@ -152,6 +167,7 @@ class View:
             if reply["batch"] != call["batch"]:
                 self.fail("P2", "another batch's proof was given", call)
         elif op == "proofs":
+            self.count("P26", call["n"], reply["next"] != start)
             numbers = [proof["batch"] for proof in reply["proofs"]]
             if (
                 numbers != sorted(set(numbers))
@@ -167,6 +183,7 @@ class View:
                 call, *((reply["next"], NEVER) if reply["next"] > start else (0, start)), f"next is {reply['next']}"
             )
         elif op == "list":
+            self.count("P28", call["n"], reply["jobs"])
             numbers, frontier = [job["batch"] for job in reply["jobs"]], reply["next_batch"]
             if numbers != sorted(set(numbers)) or numbers and numbers[0] < start or len(numbers) > call["limit"]:
                 self.fail("P28", f"a list from {start} has {numbers}", call)
@@ -224,6 +241,12 @@ class View:
             jobs = [each for each in seen if each.job]
             proved = next((each for each in jobs if each.state in ("proved", "published")), None)
             skipped = next((each for each in jobs if each.state == "skipped"), None)
+            asked_last = max(each.t0 for each in seen)
+            read_again = {each.state for each in jobs if each.t1 < asked_last}
+            self.count("P7", name, read_again)
+            self.count("P9", name, read_again)
+            self.count("P10", name, read_again & {"proved", *FINAL})
+            self.count("P20", name, skipped)
             if skipped and (proved or self.proofs.get((tenant, batch))):
                 self.fail(
                     "P20",
@@ -268,6 +291,7 @@ class View:
                         other,
                     )
                 ends = [(b, b.job["failure"]) for b in each if b.state in ("failed", "proved", "published")]
+                self.count("P11", (name, tries), len(ends) > 1)
                 if other := next((b for b, end in ends if end != ends[0][1]), None):
                     self.fail(
                         "P11",
@@ -276,7 +300,10 @@ class View:
                         other,
                     )
         for tenant, bounds in self.frontier.items():
-            told = set()
+            told, asked_last = set(), max((each.t0 for each in bounds if each.high < NEVER), default=0)
+            for each in (each for each in bounds if each.low and each.t1 < asked_last):
+                self.count("P24", (tenant, each.low), each.what.endswith("is published"))
+                self.count("P25", (tenant, each.low))
             for a, b in shrank(bounds):
                 if (a.low, b.high) not in told:
                     told.add((a.low, b.high))
@@ -290,6 +317,7 @@ class View:
         for (tenant, batch), reads in self.proofs.items():
             for line, proof in reads:
                 was, earlier = first.setdefault((tenant, proof["circuit"], tuple(proof["public"])), (line, proof))
+                self.count("P5", (tenant, batch), earlier is not proof)
                 if earlier["proof"] != proof["proof"]:
                     self.fail(
                         "P5", f"{tenant}/{earlier['batch']} and {batch} have one statement and two proofs", was, line
@@ -299,6 +327,7 @@ class View:
                 self.fail("P10", f"{tenant}/{batch} served proofs of two statements", reads[0][0], other)
         for feed, promise in (("verdicts", "P39"), ("receipts", "P48")):
             for number, reads in self.entries[feed].items():
+                self.count(promise, number, len(reads) > 1)
                 if other := next((call for call, entry in reads if entry != reads[0][1]), None):
                     self.fail(promise, f"entry {number} of the {feed} changed", reads[0][0], other)
             for name in (feed_of(feed, cell) for cell in self.record.cells):
@@ -313,6 +342,7 @@ class View:
                 [read for read in reads if read.what],
                 lambda read: [read.what[key] for key in ("log_chunk", "scheme", "chunks", "cut_key", "setup")],
             )
+            self.count("P31", (tenant, circuit), len(ready) > 1)
             if other := next((read for read in ready if cut(read) != cut(ready[0])), None):
                 self.fail("P31", f"{tenant}'s circuit {circuit[:8]} changed", ready[0], other)
         lists = [call for call in self.calls["workers"] if call["status"] == 200]
@@ -338,7 +368,7 @@ class View:
         calls = self.record.retires.get((tenant, circuit), ())
         reads = self.circuits.get((tenant, circuit), ()) if calls else ()
         ready = max((read.t0 for read in reads if read.what and read.t1 < t0), default=0)
-        return any(c["t0"] < t1 and (is_in_doubt(c) or c["status"] == 200 and c["t1"] > ready) for c in calls)
+        return any(may_act(call, ready, t1) for call in calls)
 
     def retirements(self):
         for call in (call for call in self.calls["retire"] if call["status"] == 200):
@@ -346,6 +376,7 @@ class View:
             registrations = self.record.registrations[tenant, call["key"]]
             again = min((c["t0"] for c in registrations if is_in_doubt(c) or c["t1"] > call["t0"]), default=NEVER)
             reads = self.circuits.get((tenant, circuit), ())
+            self.count("P99", call["n"], any(call["t1"] < read.t0 and read.t1 < again for read in reads))
             if read := next((read for read in reads if read.what and call["t1"] < read.t0 and read.t1 < again), None):
                 self.fail("P99", f"{tenant}'s circuit {circuit[:8]} was retired, and later ready", call, read)
             if other := next((c for c in registrations if c["status"] == 200 and c["reply"]["id"] != circuit), None):
@@ -355,13 +386,24 @@ class View:
             if read := next((read for read in reads if read.what and read.t1 < call["t0"]), None):
                 self.fail("P99", f"the verifying key of {call['circuit'][:8]} is no longer served", read, call)
 
+    def not_before(self, event):
+        """A time at which the job of a rogue's request did not exist yet, and the line that shows it."""
+        job = event["tenant"], event["batch"]
+        if not job[0].endswith(SPANS):
+            return next(((call["t0"], call["n"]) for call in self.record.writes.get(job, ())), (0, 1))
+        absent = (each for each in self.seen.get(job, ()) if not each.job and 1000 * each.t0 < event["at_ms"])
+        return max(((each.t0, each.n) for each in absent), default=(0, 1))
+
     def no_more_work(self, promise, worker, known, slack, cell=None):
-        """An order may reach a paused worker late. One for a batch that nobody had sent yet was made later."""
+        """An order may reach a paused worker late. One for a batch that nobody had sent yet was made later.
+
+        A tenant whose cell is unknown is taken to be of the convict's."""
+        self.count(promise, worker, self.record.has_new_job(known["t1"] + slack, self.until))
         for event in self.record.logs.get(worker, ()):
-            is_there = cell is None or self.record.home(event["tenant"]) == cell
+            is_there = cell is None or self.record.home(event["tenant"]) in (cell, None)
             if is_there and event["event"] == "seen" and event["at_ms"] > known["t1"] * 1000:
-                sent = self.record.writes.get((event["tenant"], event["batch"]), [None])[0]
-                if sent and sent["t0"] > known["t1"] + slack and event["at_ms"] / 1000 < self.until:
+                at, sent = self.not_before(event)
+                if at > known["t1"] + slack and event["at_ms"] / 1000 < self.until:
                     return self.fail(
                         promise,
                         f"{worker[:10]} was still given work, for {event['tenant']}/{event['batch']}",

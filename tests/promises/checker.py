@@ -2,7 +2,7 @@
 
 It reads only what clients sent and got, what the harness did, and the rogues' own logs. The coordinators' logs
 give only panics, and verdicts that a disaster destroyed unread. Proofs, evidence and signatures are checked in separate processes.
-It prints each broken promise with the lines of record.jsonl that show it, and writes report.json.
+It prints how many cases it judged for each promise, and each broken one with the lines of record.jsonl that show it. It writes report.json.
 """
 
 import bisect
@@ -16,11 +16,12 @@ from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime
 from pathlib import Path
 
+from aims import aims_of
 from answers import (
+    AFTERMATH_S,
     FINAL,
     LIVE,
     NEVER,
-    RANK,
     STATUS,
     WRITES,
     Bound,
@@ -29,19 +30,24 @@ from answers import (
     code_of,
     feed_of,
     group,
+    is_excuse,
     is_in_doubt,
     job_of,
+    may_act,
     shrank,
-    version,
 )
 from covering import judge_spans
+from drills import judge_drill
 from history import History
 from pace import Pace
-from programs import SLOT_S, SPANS, blake3, owner_of, second_verifier, tool
+from programs import SPANS, blake3, owner_of, second_verifier, tool
 
-AFTERMATH_S = 15
 VERDICTS_A_PAGE = 1000
 VERDICT_IN_LOG = re.compile(r"(\S+Z) +WARN .* worker=(0x[0-9a-f]{40}) evidence=")
+
+
+def number_of(promise):
+    return int(promise[1:])
 
 
 class Record:
@@ -89,6 +95,8 @@ class Record:
             self.writes[call["who"], call["batch"]].append(call)
             if "statement" in call:
                 self.sent[call["statement"]].append(call)
+        self.new_jobs = sorted(sent[0]["t0"] for sent in self.writes.values() if any(map(job_of, sent)))
+        self.spans_off = [call for call in calls if call["op"] == "spans-off"]
         self.cells, self.homes, self.long_spans = range(self.run.get("cells", 1)), {}, set()
         self.retires, self.registrations = group(), group()
         for call in calls:
@@ -161,12 +169,21 @@ class Record:
     def first_write(self, run):
         return self.writes.get(self.jobs_of_runs[run], [{"t0": 0}])[0]["t0"]
 
-    def was_damaged(self, statement, seen):
-        """Whether the only copy of a blob of its circuit had been damaged by then."""
-        circuit = self.statements.get(statement, {}).get("circuit")
-        return any(
-            line["hits"] and line.get("loses", "") == circuit and line["t0"] < seen.t1 for line in self.of["damage"]
-        )
+    def has_new_job(self, t0, t1):
+        return bisect.bisect(self.new_jobs, t0) < bisect.bisect(self.new_jobs, t1)
+
+    def was_damaged(self, statement, by):
+        """Whether a shard of its circuit, or a pack of its own witness, had been damaged by then."""
+        its = (self.statements.get(statement, {}).get("circuit"), statement)
+        return any(line["hits"] and line.get("loses", "") in its and line["t0"] < by for line in self.of["damage"])
+
+    def has_lost_data(self, receipt, read):
+        """Whether this run's own blobs were damaged, or a disaster came between its start and its receipt."""
+        sent = self.writes.get((receipt["tenant"], receipt["batch"]), ())
+        began = sent[0]["t0"] if sent else self.run_began.get(receipt["run"], 0)
+        era = bisect.bisect([cut["at"] for cut in self.cuts], read["t1"])
+        is_cut = era > 0 and began < self.cuts[era - 1]["at"]
+        return is_cut or any(self.was_damaged(call.get("statement"), read["t1"]) for call in sent)
 
     def was_convicted_unseen(self, liars, by):
         """Whether one of them got a verdict by that time, which a disaster destroyed before the market could read it.
@@ -197,17 +214,12 @@ class Record:
 
     def calm(self, t0, t1, own=None):
         """The seconds of that time which no fault or its aftermath touched. A tenant or a sitting worker is no excuse."""
-        is_excuse = lambda fault: fault is not own and (not fault.get("staged") or fault.get("disturbs"))
         seconds = 0
         for begin, end in sorted(
-            (fault["t0"], fault["t1"] + AFTERMATH_S) for fault in self.of["fault"] if is_excuse(fault)
+            (fault["t0"], fault["t1"] + AFTERMATH_S) for fault in self.of["fault"] if is_excuse(fault) and fault is not own
         ):
             seconds, t0 = seconds + max(0, min(begin, t1) - t0), max(t0, end)
         return seconds + max(0, t1 - t0)
-
-    def overloaded(self, t0, t1):
-        """The calm seconds of that time in which a hundred tenants asked for more than the fleet can do. P89 judges those."""
-        return sum(self.calm(max(t0, line["flood"][0]), min(t1, line["backlog"][1])) for line in self.of["overload"])
 
     def staged(self, view):
         scenes = [fault for fault in self.of["fault"] if fault.get("staged") and not fault["nodes"]]
@@ -222,8 +234,11 @@ class Record:
                     line,
                 )
             self.unjudged += calm <= line["within"] and not line["held"]
-        for line in (line for line in self.of["observed"] if not line["held"]):
-            view.fail(line["promise"], f"it is not so that {line['what']}", line)
+            view.count(line["promise"], line["n"], line["held"] and line["t1"] - line["t0"] <= line["within"])
+        for line in self.of["observed"]:
+            view.count(line["promise"], line["n"])
+            if not line["held"]:
+                view.fail(line["promise"], f"it is not so that {line['what']}", line)
         is_calm = lambda t0, t1, own=None: self.calm(t0, t1, own) >= t1 - t0
         for line in self.of["slow-backup"]:
             if line["code"] and is_calm(line["t0"], line["t1"], scene_of(line)) and not self.of["damage"]:
@@ -232,11 +247,15 @@ class Record:
             (c for c in self.of["call"] if c["op"] == "overview" and c["status"] == 200), key=lambda call: call["t0"]
         )
         for a, b in zip(terms, terms[1:]):
+            if "attack" in (during := scene_of(a) or {}):
+                view.count("P72", during["n"], is_calm(a["t0"], b["t1"]))
             if b["reply"]["epoch"] > a["reply"]["epoch"] and is_calm(a["t0"], b["t1"]):
                 for scene in (
                     scene for scene in scenes if "attack" in scene and scene["t0"] < b["t1"] and a["t0"] < scene["t1"]
                 ):
                     view.fail("P72", f"there was an election during {scene['attack']}, and no fault", a, b, scene)
+        for kind, mib in (each for line in self.of["end"] for each in line["peak_mib"].items()):
+            view.count("P73", kind, mib)
         for line in self.of["out-of-memory"]:
             view.fail(
                 "P73",
@@ -245,20 +264,14 @@ class Record:
             )
         for call in (call for call in self.of["call"] if "scheme" in call):
             reply = call["reply"] if call["status"] == 200 else {}
+            is_contested = (scene_of(call) or {}).get("attack") == "first_to_register"
+            view.count("P75", call["n"], is_contested and reply.get("state") == "ready")
             if reply.get("state") == "ready" and reply["scheme"] != call["scheme"] or code_of(call) == "conflict":
                 view.fail(
                     "P75",
                     f"{call['who']} asked for {call['scheme']}, and got {reply.get('scheme') or call['reply']}",
                     call,
                 )
-        for (tenant, batch), seen in self.view.seen.items():
-            runs = group()
-            for each in (each for each in seen if each.state in LIVE):
-                runs[each.tries].append(each)
-            for live in runs.values():
-                a, b = min(live, key=lambda each: each.t1), max(live, key=lambda each: each.t0)
-                if b.t0 - a.t1 > SLOT_S and (calm := self.calm(a.t1, b.t0) - self.overloaded(a.t1, b.t0)) > SLOT_S:
-                    view.fail("P71", f"{tenant}/{batch} stayed live for {calm:.0f} s that no fault touched", a, b)
 
     def era_of(self, line):
         """None for a line that straddles a rollback: nothing says which side answered."""
@@ -268,12 +281,13 @@ class Record:
 
     def check(self):
         self.index()
+        self.cases = collections.defaultdict(set)
         whole = View(self, [])
         self.evidence(whole)
         eras, history, self.losses = group(), [], []
         for line in self.of["call"] + self.of["event"]:
             eras[self.era_of(line)].append(line)
-        broken, view = [], None
+        broken, view, views = [], None, []
         for era in range(len(self.cuts) + 1):
             own, until = (
                 sorted(eras[era], key=lambda line: line["n"]),
@@ -286,6 +300,7 @@ class Record:
                 spanning = [each for each in across.pairs().broken if min(each.lines) < cut["n"] < max(each.lines)]
                 history = [line for line in history if line["t1"] < cut["keeps"]]
             earlier, view = view, History(self, history := history + own)
+            views.append(view)
             view.until = until
             view.pairs(), view.runs(era), view.writes(), view.results(), view.uploads(era), view.feeds(era)
             judge_spans(view, self.is_whole and era == len(self.cuts))
@@ -293,8 +308,10 @@ class Record:
             if era:
                 broken += self.across(cut, spanning, earlier, view)
         self.view = view
+        for drill in self.of["drill"]:
+            # What a later disaster may set aside was still due in this backup.
+            judge_drill(whole, views[bisect.bisect([cut["at"] for cut in self.cuts], drill["keeps"])], drill)
         (
-            self.drills(whole),
             self.verify(whole),
             self.challenges(whole),
             self.calls(whole, eras),
@@ -303,7 +320,7 @@ class Record:
             self.staged(whole),
         )
         self.figures = Pace(self, whole).judge()
-        return sorted(set(broken + whole.broken), key=lambda each: (int(each.promise[1:]), each.lines))
+        return sorted(set(broken + whole.broken), key=lambda each: (number_of(each.promise), each.lines))
 
     def across(self, cut, spanning, earlier, view):
         """What a rollback or a restore lost."""
@@ -326,7 +343,11 @@ class Record:
             broken.append(
                 Broken("P61" if cut["how"] == "backup" else "P62", f"restore failed: {cut['said']}", (cut["n"],))
             )
-        series = {tenant: (earlier.frontier[tenant], view.frontier[tenant]) for tenant in self.run["tenants"]} | {
+        view.count(cut["promise"], cut["n"], cut["promise"])
+        view.count("P61", cut["n"], cut["how"] == "backup")
+        view.count("P62", cut["n"], (cut["kind"], cut["how"]) == ("restore", "etcd-lost"))
+        tenants = self.run["tenants"] + [owner + SPANS for owner in self.run.get("spanning", ())]
+        series = {tenant: (earlier.frontier[tenant], view.frontier[tenant]) for tenant in tenants} | {
             feed: (earlier.length[feed], view.length[feed]) for feed in self.feeds()
         }
         lost = {}
@@ -362,48 +383,6 @@ class Record:
         )
         return broken
 
-    def drills(self, whole):
-        """A backup that was restored on a spare machine has all that was seen before it began, and its live jobs end well."""
-        for drill in self.of["drill"] if not self.cuts else ():
-            if "error" in drill:
-                whole.fail("P61", f"a backup that exited with 0 cannot be used: {drill['error']}", drill)
-                continue
-            jobs = {(job["tenant"], job["batch"]): job for job in json.loads(self.blob(drill["jobs"]))}
-            for (tenant, batch), seen in self.view.seen.items():
-                if tenant.endswith(SPANS):
-                    continue
-                job, known = (
-                    jobs.get((tenant, batch)),
-                    max((each for each in seen if each.job and each.t1 < drill["keeps"]), key=version, default=None),
-                )
-                if known and (
-                    not job
-                    or (job["tries"], RANK[job["state"]]) < version(known)
-                    or job["tries"] == known.tries
-                    and job["statement"] != known.job["statement"]
-                ):
-                    whole.fail(
-                        "P61", f"{tenant}/{batch} was {known.state} before a backup, which has {job}", known, drill
-                    )
-                elif job and (
-                    job["state"] in LIVE or (job["failure"] or {}).get("code") in ("witness_lost", "internal")
-                ):
-                    whole.fail(
-                        "P61", f"restored from a backup, {tenant}/{batch} is {job['state']}: {job['failure']}", drill
-                    )
-            for feed in self.feeds():
-                if known := next(
-                    (
-                        bound
-                        for bound in self.view.length[feed]
-                        if bound.t1 < drill["keeps"] and bound.low > drill[feed]
-                    ),
-                    None,
-                ):
-                    whole.fail(
-                        "P61", f"there were {known.low} {feed} before a backup, which has {drill[feed]}", known, drill
-                    )
-
     def verify(self, view):
         def files(key):
             statement = self.statements[key[0]]
@@ -424,6 +403,8 @@ class Record:
             files(key), "verify", "--key", "verifying.key", "--proof", "proof.bin", "--public", "public.json"
         )[0]
         for key, code in zip(keys, ThreadPoolExecutor(6).map(verify, keys)):
+            view.count("P1", key)
+            view.count("P111", key, any("--program" in call["call"] for call in self.sent.get(key[0], ())))
             if code:
                 view.fail("P1", f"a proof of {key[0][:8]} does not verify", self.to_verify[key])
         sample = random.Random(1).sample(keys, min(self.sample, len(keys)))
@@ -438,6 +419,7 @@ class Record:
             code, said = tool((("bundle", self.blob(blob)),), "evidence", "verify", "bundle", "--json")
             known, verdict = self.verdicts.get(name, (None, None))
             judged = json.loads(said or "{}")
+            view.count("P37", name, verdict)
             if verdict and (
                 code or any(judged[key] != verdict[key] for key in ("worker", "tenant", "batch", "chunk", "step"))
             ):
@@ -450,9 +432,8 @@ class Record:
                 and all(e[key] == verdict[key] for key in ("tenant", "batch", "chunk", "step"))
                 and request in (None, e["request"])
             )
-            # A rogue does not log its lots. One with that habit lies in each.
-            is_lot = verdict["step"] == "calculate" and self.workers[verdict["worker"]]["behaviour"].endswith("-lot")
-            if not is_lot and not any(map(is_it, self.logs.get(verdict["worker"], ()))):
+            view.count("P36", name)
+            if not any(map(is_it, self.logs.get(verdict["worker"], ()))):
                 view.fail(
                     "P36",
                     f"verdict {verdict['number']} names {verdict['worker'][:10]} ({self.workers.get(verdict['worker'], {}).get('behaviour')}), who logged no such lie",
@@ -473,6 +454,7 @@ class Record:
                 self.second_challenges.add(run)
                 second = sorted(firsts.values())[1]
                 is_named = any(self.convicted.get(liar, NEVER) <= second + 50 for liar in self.liars[run])
+                view.count("P44", run, is_named)
                 if run not in told and not is_named and not self.was_convicted_unseen(self.liars[run], second / 1000):
                     told.add(run)
                     liars = {
@@ -490,8 +472,12 @@ class Record:
             if call["status"] not in (None, 200) and STATUS.get(code_of(call)) != call["status"] or "version" in call:
                 how = f"has the version {call['version']}" if "version" in call else "is not in the table"
                 view.fail("P34", f"an answer {how}: {call['status']} {str(call['reply'])[:100]}", call)
+            view.count("P34", call["n"], call["status"] not in (None, 200))
+            if promise := {"trespass": "P35", "no-cell": "P98"}.get(call["op"]):
+                view.count(promise, call["n"], call["status"] not in (None, 503))
             if call["status"] != 200:
                 continue
+            view.count("P32", call.get("key"), call["op"] == "key")
             if call["op"] == "trespass":
                 view.fail("P35", f"{call['who']} was served {call['call']}", call)
             if call["op"] == "no-cell":
@@ -499,6 +485,7 @@ class Record:
             if call["op"] == "key" and call["reply"]["blob"] != call["key"]:
                 view.fail("P32", "the service's key is not keygen's", call)
             for worker in call["reply"] if call["op"] == "workers" else ():
+                view.count("P38", worker["address"], worker["state"] == "unresponsive" or not worker["connected"])
                 if (
                     worker["state"] == "faulty"
                     and worker["address"] not in self.convicted
@@ -516,9 +503,11 @@ class Record:
                     view.fail("P33", f"epoch {a.low} answered, and later epoch {b.low}", a, b)
             leaders = {}
             for line in (line for line in self.of["leading"] if self.era_of(line) == era):
+                view.count("P33", (era, line["cell"], line["term"]))
                 if (first := leaders.setdefault((line["cell"], line["term"]), line))["node"] != line["node"]:
                     view.fail("P33", f"two coordinators led cell {line['cell']} in term {line['term']}", first, line)
             for term in (term for term in terms if not term.what["forward"] and len(self.cells) == 1):
+                view.count("P33", (era, term.low))
                 if leaders.setdefault(term.low, term).what["node"] != term.what["node"]:
                     view.fail("P33", f"two coordinators answered in epoch {term.low}", leaders[term.low], term)
             reads = [
@@ -526,6 +515,8 @@ class Record:
                 for r in self.of["etcd-read"]
                 if self.era_of(r) == era and not self.in_disaster(r)
             ]
+            for fault in (f for f in self.of["fault"] if f["what"] in ("old-disk", "empty-disk", "blackout")):
+                view.count("P59", fault["n"], any(r.what in fault["nodes"] and r.t0 > fault["t1"] for r in reads))
             for a, b in list(shrank(reads))[:3]:
                 view.fail("P59", f"{a.what} was at revision {a.low}, and later {b.what} at {b.low}", a, b)
         followers = group()
@@ -534,6 +525,8 @@ class Record:
                 followers[event["follower"]].append(event)
         for events in followers.values():
             events = [event for event in events if self.era_of(event) == self.era_of(events[0]) is not None]
+            for event in events[1:]:
+                view.count("P27", event["n"])
             if wrong := next((at for at, event in enumerate(events) if event["job"]["batch"] != at), None):
                 view.fail(
                     "P27",
@@ -572,6 +565,7 @@ class Record:
             for a, b in ((a, b) for one, a in down for other, b in down if one < other):
                 t0, t1 = max(a["down"][0], b["down"][0]), min(a["down"][1], b["down"][1])
                 for call in self.of["call"] if t0 < t1 else ():
+                    view.count("P23", call["n"], call["op"] in WRITES and t0 < call["t0"] and call["t1"] < t1)
                     is_news = (
                         store == "etcd"
                         or call["status"] == 200
@@ -597,6 +591,7 @@ class Record:
                 and code_of(call) == "unavailable"
                 and not self.was_pushed_out(call)
             ]
+            view.count("P58", fault["n"], self.has_new_job(fault["t0"], fault["t1"]))
             if failed:
                 view.fail(
                     "P58",
@@ -604,6 +599,15 @@ class Record:
                     fault,
                     failed[0],
                 )
+        for line in (line for line in self.of["after-rollback"] if line["refused"]):
+            view.count("P64" if line["how"] == "both-back" else "P63", line["n"])
+        for line in self.of["garage-back"]:
+            view.count("P59", line["n"], line["due"])
+        for fault in (fault for fault in self.of["fault"] if fault.get("name") == "drought"):
+            view.count("P29", fault["n"], self.has_new_job(fault["t0"], fault["t1"]))
+        for kind, promise in (("end", "P57"), ("settled", "P8"), ("last-batch", "P60")):
+            for line in self.of[kind]:
+                view.count(promise, line["n"])
         for line in self.of["exit"]:
             is_refusal = line["code"] in (1, 2) and line["disk_full"] or line["role"] == "liar" and line["code"] == 1
             if line["role"] not in ("etcd", "garage") and not is_refusal:
@@ -630,25 +634,40 @@ class Record:
             (call for call in reversed(self.of["call"]) if call["op"] == "workers" and call["status"] == 200), None
         )
         for worker in self.workers.values() if last and self.is_whole else ():
-            if worker["role"] in ("honest", "witness", "staller") and not any(
+            is_honest = worker["role"] in ("honest", "witness", "staller")
+            view.count("P47", worker["address"], is_honest)
+            if is_honest and not any(
                 w["address"] == worker["address"] and w["connected"] for w in last["reply"]
             ):
                 view.fail("P47", f"{worker['node']} is not connected at the end", worker, last)
 
     def commands(self, view):
-        for line in (line for line in self.of["span-exit"] if "spans go on" in line["said"] and not self.cuts):
-            view.fail("P102", f"`span` exited with {line['code']}: {line['said'][-300:]}", line)
+        for line in (line for line in self.of["span-exit"] if "spans go on" in line["said"]):
+            is_asked = any(c["who"] == line["who"] and may_act(c, line["t0"], line["t1"]) for c in self.spans_off)
+            if not (is_asked and line["code"] == 1):
+                view.fail("P102", f"`span` exited with {line['code']}: {line['said'][-300:]}", line)
+        terms = group()
+        for call in (call for call in self.of["call"] if call["op"] == "overview" and call["status"] == 200):
+            terms[call.get("cell", 0), self.era_of(call), call["reply"]["epoch"]].append(call)
+        terms = [(cell, min(c["t1"] for c in its), max(c["t0"] for c in its)) for (cell, *_), its in terms.items()]
         for call in (call for call in self.of["call"] if call["op"] == "drain" and call["status"] == 200):
-            end = call["t0"] + call["seconds"]
-            if self.calm(call["t0"], end) < call["seconds"] - 0.001:  # A new leader forgets a drain.
-                continue
+            # A new leader forgets a drain. No other fault excuses anything.
+            led_until = {cell: t1 for cell, t0, t1 in terms if t0 < call["t0"] < t1}
+            end = min(call["t0"] + call["seconds"], *(led_until.get(cell, 0) for cell in self.cells))
+            if self.calm(call["t0"], call["t0"] + call["seconds"]) > call["seconds"] - 0.001:
+                end = call["t0"] + call["seconds"]
+            view.count("P104", call["n"], self.has_new_job(call["t1"], end))
             for event in self.logs.get(call["worker"], ()):
-                sent = self.writes.get((event["tenant"], event["batch"]), [None])[0]
-                if event["event"] == "seen" and event["at_ms"] < 1000 * end and sent and sent["t0"] > call["t1"]:
-                    view.fail(
-                        "P104", f"{call['worker'][:10]} was drained, and got work for {event['tenant']}", call, sent
-                    )
-                    break
+                if event["event"] == "seen" and call["t1"] < event["at_ms"] / 1000 < end:
+                    at, sent = self.view.not_before(event)
+                    if at > call["t1"]:
+                        what = f"{call['worker'][:10]} was drained, and got work for {event['tenant']}"
+                        view.fail("P104", what, call, sent)
+                        break
+
+    def unjudged_aims(self, broken):
+        """The promises that this run is meant to test, and of which it has judged no case."""
+        return sorted(aims_of(self.run) - set(self.cases) - {each.promise for each in broken}, key=number_of)
 
     def totals(self):
         calls, seen = self.of["call"], self.view.seen
@@ -750,17 +769,23 @@ def main():
     totals = record.totals()
     for key, value in totals.items():
         print(f"{key}: {value}")
+    unjudged = record.unjudged_aims(broken)
+    judged = {each: len(record.cases.get(each, ())) for each in sorted({*record.cases, *unjudged}, key=number_of)}
+    print("cases judged:", ", ".join(f"{promise} {count}" for promise, count in judged.items()))
     for each in broken:
         promises[each.promise].append(each)
     for promise, cases in promises.items():
         print(f"BROKEN {promise}: {len(cases)} times")
         for each in cases if "--all" in sys.argv else cases[:4]:
             print(f"    {each.what}  (lines {', '.join(map(str, each.lines))})")
-    print("every promise held" if not broken else f"broken: {' '.join(promises)}")
-    (record.folder / "report.json").write_text(
-        json.dumps({"totals": totals, "broken": [each._asdict() for each in broken]}, indent=1)
-    )
-    return 1 if broken else 0 if totals["finished"] and not totals["errors of the harness"] else 2
+    if unjudged:
+        print(f"NOT JUDGED, though this run is meant to test them: {' '.join(unjudged)}")
+    print(f"broken: {' '.join(promises)}" if broken else "every promise that was judged held")
+    report = {"totals": totals, "judged": judged, "unjudged": unjudged, "broken": [each._asdict() for each in broken]}
+    (record.folder / "report.json").write_text(json.dumps(report, indent=1))
+    if broken:
+        return 1
+    return 2 if not totals["finished"] or totals["errors of the harness"] else 3 if unjudged else 0
 
 
 if __name__ == "__main__":

@@ -1,6 +1,8 @@
 """The promises about spans, P101 to P103, held against one history."""
 
-from answers import View, version
+import itertools
+
+from answers import WRITES, Seen, View, may_act, version
 from programs import SPANS, statement_digest
 
 
@@ -12,17 +14,58 @@ def judge_spans(view: View, is_whole: bool) -> None:
         for (tenant, number), seen in view.seen.items():
             if tenant in (owner, series):
                 last[tenant, number] = max(seen, key=version)
-                failed = next((each for each in seen if each.state == "failed"), None)
-                if failed and tenant == series and mode == "both":
-                    view.fail("P14", f"{series}/{number}, of proved batches, failed as {failed.job['failure']}", failed)
+                if tenant == series:
+                    judge_ends(view, owner, mode, seen)
                 if last[tenant, number].state == "spanned" and mode == "both":
                     view.fail("P103", f"{owner}/{number} has no proof of its own", last[tenant, number])
-        batch = span = 0
-        while batch is not None and (reads := view.proofs.get((series, span))):
-            batch, span = cover(view, owner, last, batch, *reads[0]), span + 1
+        skipped = {key for key, seen in last.items() if seen.state == "skipped"}
+        spans = ((series, span) for span in itertools.count() if (series, span) not in skipped)
+        reads = itertools.takewhile(bool, map(view.proofs.get, spans))
+        batch = cover_all(view, owner, last, [each[0] for each in reads])
         for (tenant, number), seen in last.items() if is_whole and batch is not None else ():
             if tenant == owner and number >= batch and seen.state in ("published", "spanned"):
                 view.fail("P101", f"{owner}/{number} is {seen.state}, and in no span", seen)
+
+
+def judge_ends(view: View, owner: str, mode: str, seen: list[Seen]) -> None:
+    """A span fails or is skipped only for something that its tenant did."""
+    record, ends = view.record, {}
+    for each in sorted((each for each in seen if each.state in ("failed", "skipped")), key=lambda each: each.t1):
+        ends.setdefault(version(each), each)
+    for end in ends.values():
+        name, code = f"{owner}'s span {end.job['batch']}", (end.job["failure"] or {}).get("code")
+        since = max((each.t0 for each in seen if each.tries < end.tries and each.t0 < end.t1), default=0)
+        view.count("P15", (name, version(end)))
+        is_off = any(call["who"] == owner and may_act(call, since, end.t1) for call in record.spans_off)
+        if end.state == "skipped":
+            if not is_off:
+                view.fail("P15", f"{name} is skipped, and nobody turned spans off", end)
+        elif not (is_off and code == "cancelled" or mode == "only" and has_cause(view, owner, code, since, end.t1)):
+            view.fail("P14", f"{name} failed as {end.job['failure']}, and its tenant gave no cause", end)
+
+
+def has_cause(view: View, owner: str, code: str, t0: float, t1: float) -> bool:
+    """With only spans, a span's batches are live. One may end under it, or have a witness that spoils it."""
+    calls = [call for op in WRITES for call in view.calls[op] if call["who"] == owner and call["t0"] < t1]
+    passed = max((bound.low for bound in view.frontier[owner] if bound.t1 < t0), default=0)
+    calls = [call for call in calls if call["batch"] >= passed]
+    if code in ("inconsistent_witness", "unsatisfied_witness"):
+        return any(call.get("quality") == "mixed" for call in calls)
+    return code == "cancelled" and any(
+        (call["op"] == "cancel" and may_act(call, t0, t1))
+        or call.get("deadline")
+        or any(twin["batch"] != call["batch"] for twin in view.record.sent.get(call.get("statement"), ()))
+        for call in calls
+    )
+
+
+def cover_all(view: View, owner: str, last: dict, reads: list[tuple[dict, dict]]) -> int | None:
+    """`reads` has the proofs of spans 0, 1, 2, ... Returns the first batch that they leave, if that can be told."""
+    batch = 0
+    for line, proof in reads:
+        if (batch := cover(view, owner, last, batch, line, proof)) is None:
+            break
+    return batch
 
 
 def cover(view: View, owner: str, last: dict, batch: int, line: dict, proof: dict) -> int | None:
@@ -33,6 +76,8 @@ def cover(view: View, owner: str, last: dict, batch: int, line: dict, proof: dic
         if seen and seen.state == "skipped" and not witnesses:
             batch += 1
             continue
+        if seen and seen.state == "failed" and seen.t0 >= line["t1"]:
+            return view.fail("P101", f"{name} is published, and reaches batch {batch}, which has failed", line, seen)
         if not seen or seen.state not in ("proved", "published", "spanned", "skipped"):
             return None  # Nobody has read how it ended.
         statement = record.statements.get(seen.job["statement"])
@@ -40,9 +85,11 @@ def cover(view: View, owner: str, last: dict, batch: int, line: dict, proof: dic
             return view.fail(
                 "P101", f"{name} reaches batch {batch}, which is skipped or of another circuit", line, seen
             )
+        view.count("P103", (owner, batch))
         if seen.state == "spanned" and seen.job["span"] != proof["batch"]:
             view.fail("P103", f"{owner}/{batch} names span {seen.job['span']}, and belongs in {name}", line, seen)
         public, witnesses, batch = public + statement["public"], witnesses + statement["witnesses"], batch + 1
+    view.count("P101", (name, proof["proof"]))
     if (public, witnesses) != (proof["public"], proof["witnesses"]):
         return view.fail("P101", f"{name} is not the statements of the batches up to {batch - 1}, in order", line)
     digest = statement_digest(proof["circuit"], witnesses, public)

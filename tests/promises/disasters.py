@@ -12,7 +12,8 @@ import urllib.request
 from answers import feed_of
 from cluster import S3_KEY, now, sh
 from faults import Faults
-from programs import SHARDPROOF
+from programs import SHARDPROOF, SLOT_S, SPANS
+from spans import FAR_AHEAD, span_command
 
 DISASTERS = ["backup", "etcd-lost", "bucket-rollback", "both-back"]
 
@@ -28,7 +29,7 @@ class Nemesis(Faults):
 
     def run(self, seconds):
         end, rng, turn = now() + seconds, random.Random(f"{self.seed} disasters"), 0
-        while self.disasters and now() < end - 40:
+        while turn < len(self.disasters) or self.disasters and now() < end - 40:
             self.storm(rng.uniform(15, 25))
             self.settle()
             getattr(self, self.disasters[turn % len(self.disasters)].replace("-", "_"))(
@@ -36,6 +37,7 @@ class Nemesis(Faults):
             )
             turn += 1
         self.storm(max(end - now(), 15))
+        self.leave_none_out()
 
     def drill(self):
         """Takes backups while things break, and restores each on a spare machine, to see what it holds."""
@@ -50,8 +52,7 @@ class Nemesis(Faults):
                 self.record.add("harness-error", error=traceback.format_exc())
 
     def rehearse(self, folder):
-        c, node = self.cluster, self.cluster.drill
-        env = {key: value for key, value in c.env.items() if not key.startswith("SHARDPROOF_")}
+        c, node, env = self.cluster, self.cluster.drill, self.cluster.env
         node.replace_disk(None)
         trial = ["--rehearsal"] * ("--rehearsal" in sh(SHARDPROOF, "restore", "--help").stdout)
         restored = sh(SHARDPROOF, "restore", *trial, "--from", folder, "--dir", node.dir / "data", check=False, env=env)
@@ -65,7 +66,6 @@ class Nemesis(Faults):
                 node.dir / "data",
                 "--api",
                 f"{node.ip}:7400",
-                "--allow-plain-http",
                 "--advertise",
                 "http://drill",
                 "--gateway",
@@ -129,24 +129,48 @@ class Nemesis(Faults):
                 yield from page
                 start = page[-1].get("number", page[-1].get("batch")) + 1
 
+        def span(tenant):
+            """Spans go on from where the backup has them, or from the start if it has them off."""
+            if get(tenant.name, "/v1/spans")["next_batch"] >= FAR_AHEAD:
+                get(tenant.name, "/v1/spans", put=b'{"mode": "off"}')
+            command = span_command(c, tenant.name, f"http://{node.ip}:7400", size=8, max_wait=1)
+            with open(c.out / "logs" / "span-of-drills.log", "ab") as log:
+                processes.append(subprocess.Popen(node.inside(*command), stdout=log, stderr=log, env=env))
+
+        def await_spans(name, own):
+            """Returns the batch that they must reach: no span passes a failed or missing one."""
+            frontier = get(name, "/v1/batches")["next_batch"]
+            ended = (job["batch"] + 1 for job in own if job["state"] != "skipped" and job["batch"] < frontier)
+            due, reached, end = max(ended, default=0), -1, now() + SLOT_S
+            while reached < due and now() < end:
+                if (at := get(name, "/v1/spans")["next_batch"]) > reached:
+                    reached, end = at, now() + SLOT_S
+                time.sleep(0.3)
+            return due
+
+        def listed(name, query=""):
+            return list(pages(name, f"/v1/batches?limit=1000&{query}", lambda page: page["jobs"]))
+
         try:
-            opener, jobs = urllib.request.build_opener(urllib.request.ProxyHandler({})), []
+            opener, jobs, spans = urllib.request.build_opener(urllib.request.ProxyHandler({})), [], {}
+            for tenant in (tenant for tenant in self.world.tenants if tenant.name in self.world.SPANNING):
+                span(tenant)
             for tenant in self.world.tenants:
-                if tenant.name in self.world.SPANNING:  # No `span` runs here, so its batches need their own proofs.
-                    get(tenant.name, "/v1/spans", put=b'{"mode": "off"}')
                 end, frontier = now() + 60, get(tenant.name, "/v1/batches")["next_batch"]
                 while now() < end and any(
                     job["state"] in ("queued", "proving")
                     for job in get(tenant.name, f"/v1/batches?from={frontier}&limit=1000")["jobs"]
                 ):
                     time.sleep(0.3)
-                own = list(pages(tenant.name, "/v1/batches?limit=1000&", lambda page: page["jobs"]))
-                jobs += [
-                    {key: job[key] for key in ("tenant", "batch", "state", "tries", "statement", "failure")}
-                    for job in own
-                ]
+                jobs += (own := listed(tenant.name))
                 list(pages(tenant.name, "/v1/proofs?", lambda page: page["proofs"], max(0, frontier - 40)))
-            held = {"jobs": self.record.blob(json.dumps(jobs).encode())}
+                if tenant.name in self.world.SPANNING:
+                    due = await_spans(tenant.name, own)
+                    proofs = pages(tenant.name, "/v1/proofs?spans=true&", lambda page: page["proofs"])
+                    proofs = [each | {"proof": self.record.blob(bytes.fromhex(each["proof"]))} for each in proofs]
+                    spans[tenant.name] = {"due": due, "proofs": proofs}
+                    jobs += listed(tenant.name, "spans=true&")
+            held = {key: self.record.blob(json.dumps(it).encode()) for key, it in (("jobs", jobs), ("spans", spans))}
             for cell in c.cells:
                 query = f"cell={cell}&" * (len(c.cells) > 1)
                 verdicts = list(pages("market", f"/v1/verdicts?{query}", list))

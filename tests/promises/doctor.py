@@ -11,9 +11,9 @@ import json
 import pickle
 import sys
 
-from answers import LIVE, job_of
+from answers import LIVE, Broken, job_of, version
 from checker import Record
-from programs import SPANS
+from programs import SPANS, owner_of
 from slowdowns import SLOWDOWNS
 
 
@@ -286,11 +286,65 @@ def stale_member(r):
         add(r, {"kind": "etcd-read", "node": "etcd0", "revision": revision})
 
 
-def thin_backup(r):
-    add(
-        r,
-        {"kind": "drill", "keeps": line(r, "end")["t0"], "jobs": store(r, b"[]"), "verdicts": 10**6, "receipts": 10**6},
-    )
+def backup_that(change):
+    """A drill after the end, which has all that the service had then, but for the change."""
+
+    def doctor(r):
+        r.check()
+        held = [job for seen in r.view.seen.values() if (job := max(seen, key=version).job)]
+        spans = {owner: {"due": 0, "proofs": []} for owner in r.run["spanning"]}
+        for tenant, span in sorted(job for job in r.view.proofs if job[0].endswith(SPANS)):
+            spans[owner_of(tenant)]["proofs"].append(dict(r.view.proofs[tenant, span][0][1]))
+        change(held, spans.get("settler"))
+        blobs = {key: store(r, json.dumps(value).encode()) for key, value in (("jobs", held), ("spans", spans))}
+        add(r, {"kind": "drill", "keeps": line(r, "end")["t0"], **blobs, **dict.fromkeys(r.feeds(), 10**6)})
+
+    return doctor
+
+
+def drop_span_job(held, _):
+    held.remove(next(job for job in held if job["tenant"].endswith(SPANS)))
+
+
+def span_ends(state, failure=None):
+    def change(r):
+        call = calls(r, "status", lambda c: c["who"] == "settler" + SPANS)[0]
+        add(r, call, batch=10**4)["reply"].update(batch=10**4, state=state, failure=failure)
+
+    return change
+
+
+def span_lost_in_a_restore(r):
+    call = calls(r, "list", lambda c: c["who"] == "settler" + SPANS)[0]
+    add(r, {"kind": "restore", "how": "etcd-lost", "promise": None, "keeps": 0, "code": 0, "said": ""})
+    add(r, call, start=0, reply={"next_batch": 0, "jobs": []})
+
+
+def cancelled_under_a_span(r):
+    job = next(job for job in jobs(r) if job["state"] == "spanned")
+    call = {"who": job["tenant"], "batch": job["batch"]}
+    everywhere(r, call, ["spanned"], state="failed", failure={"code": "cancelled", "reason": "so"})
+
+
+def wrong_lot(r):
+    known = dict(verdict(r))
+    next(each for each in r.lines if each.get("address") == known["worker"])["behaviour"] = "false-lot"
+    for entry in (entry for call in calls(r, "verdicts") for entry in call["reply"] if entry == known):
+        entry.update(step="calculate", batch=10**4)
+
+
+def unchecked(r):
+    receipt(r, lambda receipt, _: receipt["workers"][0]["lines"][0].update(credit="unchecked"))
+
+
+def unchecked_beside_damage(r):
+    add(r, {"kind": "damage", "key": "another", "hits": 3, "loses": "0" * 64}, line(r, "run")["t0"])
+    unchecked(r)
+
+
+def convict_in_an_unknown_cell(r):
+    sent, log = add(r, simple(r), who="newcomer", status=None), r.logs[verdict(r)["worker"]]
+    log.append(log[0] | {"event": "seen", "tenant": "newcomer", "batch": sent["batch"], "at_ms": sent["t1"] * 1000})
 
 
 def second_cell(r):
@@ -343,6 +397,11 @@ def work_while_drained(r):
     r.logs[worker].append(request | {"tenant": call["who"], "batch": call["batch"], "at_ms": call["t1"] * 1000})
 
 
+def drained_beside_a_fault(r):
+    work_while_drained(r)
+    add(r, {"kind": "fault", "what": "kill", "nodes": ["garage0"]}, r.lines[-1]["t0"])
+
+
 def old_history(r):
     call = calls(r, "receipts", lambda c: c["reply"])[-1]
     value = json.loads(r.blob(call["reply"][-1]["blob"]))
@@ -377,6 +436,13 @@ def held_job(r):
         add(r, call, end + later, batch=10**4, reply=job_of(call) | {"batch": 10**4})
 
 
+def held_beside_an_overload(r):
+    end = line(r, "end")["t0"]
+    held_job(r)
+    phases = {"busy": [], "flood": [end, end + 100], "backlog": [end + 100, end + 300]}
+    add(r, {"kind": "overload", "tenants": [], "offered": 0, "killed": False, **phases})
+
+
 def forced_election(r):
     call, end = calls(r, "overview")[-1], line(r, "end")["t0"] + 100
     add(r, {"kind": "fault", "what": "hostile", "attack": "a flood", "nodes": [], "staged": True}, end)["t1"] += 10
@@ -387,6 +453,16 @@ def forced_election(r):
 def other_scheme(r):
     call = add(r, calls(r, "circuit", lambda c: c["reply"]["state"] == "ready")[0], op="register")
     call["scheme"] = "another"
+
+
+def keep(r, test):
+    r.lines = list(filter(test, r.lines))
+
+
+def excuse_gaps(r):
+    for each in [each for each in r.lines if each.get("promise") == "P112"]:
+        each["held"] = False
+        add(r, {"kind": "fault", "what": "kill", "nodes": ["garage0"]}, each["t0"], t1=each["t1"])
 
 
 DOCTORS = {
@@ -432,6 +508,7 @@ DOCTORS = {
     "P34": lambda r: refusal(r, simple(r), "internal", 500),
     "P35": lambda r: add(r, simple(r), op="trespass"),
     "P36": frame,
+    "P36 for the wrong lot": wrong_lot,
     "P37": spoil_bundle,
     "P38": lambda r: listed(r, honest(r), state="faulty"),
     "P39": lambda r: add(r, calls(r, "verdicts", lambda c: c["who"] == "market")[0], start=0, reply=[]),
@@ -470,7 +547,7 @@ DOCTORS = {
     "P59": stale_member,
     "P60": lambda r: line(r, "stores").update(missing=["etcd1"]),
     "P61": lambda r: cut(r, "restore", "backup", None, line(r, "end")["t0"]),
-    "P61 by a drill": thin_backup,
+    "P61 by a drill": backup_that(lambda held, _: held.clear()),
     "P62": lambda r: (
         cut(r, "restore", "etcd-lost", None, 0)
         and add(r, calls(r, "list", lambda c: c["who"] == "tollgate")[0], start=0, reply={"next_batch": 0, "jobs": []})
@@ -479,8 +556,9 @@ DOCTORS = {
     "P64": lambda r: cut(r, "rollback", "both-back", "P64", 0),
     "P65": lambda r: cut(r, "restore", "etcd-lost", "P65", 0),
     "P66": old_history,
-    **{promise: missed(promise) for promise in ("P69", "P76", "P77", "P117")},
+    **{promise: missed(promise) for promise in ("P69", "P76", "P77", "P112", "P117", "P118", "P119")},
     "P71": held_job,
+    "P71 beside an overload": held_beside_an_overload,
     "P72": forced_election,
     "P73": lambda r: add(r, {"kind": "out-of-memory", "node": "coordinator0", "mib": 4096}),
     "P74": lambda r: add(
@@ -488,7 +566,8 @@ DOCTORS = {
     ),
     "P75": other_scheme,
     **SLOWDOWNS,
-    "P90": lambda r: receipt(r, lambda receipt, _: receipt["workers"][0]["lines"][0].update(credit="unchecked")),
+    "P90": unchecked,
+    "P90 beside damage to another run": unchecked_beside_damage,
     "P91": lambda r: line(r, "observed").update(promise="P91", held=False),
     "P92": lambda r: add(r, {"kind": "observed", "promise": "P92", "what": "nobody leads", "held": False}),
     "P98": lambda r: add(r, calls(r, "receipts")[0], op="no-cell"),
@@ -497,18 +576,36 @@ DOCTORS = {
 }
 WITH_CELLS = {
     "P33 in a cell": lambda r: add(r, line(r, "leading"), node="another"),
+    "P40 in an unknown cell": convict_in_an_unknown_cell,
     "P96": second_cell,
     "P97": convict_elsewhere,
 }
 WITH_SPANS = {
     "P101 by a swap": span_of_others(lambda public, each: public[each:] + public[:each]),
     "P101 by a repeat": span_of_others(lambda public, each: public[:each] + public[:-each]),
-    "P102": lambda r: add(r, {"kind": "span-exit", "code": 2, "said": "spans go on"}),
+    "P101 by a late cancel": cancelled_under_a_span,
+    "P102": lambda r: add(r, {"kind": "span-exit", "who": "fickle", "code": 2, "said": "spans go on"}),
+    "P102 with spans left on": lambda r: add(r, {"kind": "span-exit", "who": "settler", "code": 1, "said": "spans go on"}),
+    "P102 in a drill": backup_that(lambda _, spans: spans.update(due=10**4)),
+    "P101 in a drill": backup_that(lambda _, spans: spans["proofs"].insert(1, spans["proofs"][0])),
+    "P61 by a span's job": backup_that(drop_span_job),
+    "P61 by a span's proof": backup_that(lambda _, spans: spans["proofs"].pop()),
+    "P62 by spans": span_lost_in_a_restore,
+    "P14 by a span": span_ends("failed", {"code": "cancelled", "reason": "so"}),
+    "P15 by a span": span_ends("skipped"),
     "P103": lambda r: [job.update(span=job["span"] + 1) for job in jobs(r) if job["state"] == "spanned"],
 }
-WITH_DRAINS = {"P104": work_while_drained}
-# These break no promise, and once got an alarm.
-HARMLESS = {"P44 with a verdict that was destroyed unread": challenge_before_a_disaster()}
+WITH_DRAINS = {"P104": work_while_drained, "P104 beside a fault": drained_beside_a_fault}
+# These break nothing, and leave no case of the promise to judge.
+BLINDING = {
+    "P35 with no probe": lambda r: keep(r, lambda each: each.get("op") != "trespass"),
+    "P112 with every case excused": excuse_gaps,
+}
+# These break no promise.
+HARMLESS = {
+    "P44 with a verdict that was destroyed unread": challenge_before_a_disaster(),
+    "P61 with a whole backup": backup_that(lambda *_: None),
+}
 
 
 def main():
@@ -518,7 +615,7 @@ def main():
     before = {(each.promise, each.what) for each in original.check()}
     more = (WITH_CELLS if len(original.cells) > 1 else {}) | (WITH_SPANS if original.run.get("spanning") else {})
     more |= WITH_DRAINS if calls(original, "drain") else {}
-    for promise, change in (DOCTORS | more | HARMLESS).items():
+    for promise, change in (DOCTORS | more | BLINDING | HARMLESS).items():
         if sys.argv[2:] and promise.split()[0] not in sys.argv[2:]:
             continue
         record = copy.copy(original)
@@ -529,11 +626,11 @@ def main():
             print(f"{promise}: MISSED, since this record has nothing to doctor for it")
             missed += 1
             continue
-        found = [
-            each
-            for each in record.check()
-            if each.promise == promise.split()[0] and (each.promise, each.what) not in before
-        ]
+        broken, name = record.check(), promise.split()[0]
+        found = [each for each in broken if each.promise == name and (each.promise, each.what) not in before]
+        if promise in BLINDING:
+            is_noticed = name in original.cases and name in record.unjudged_aims(broken)
+            found = [Broken(name, "it is not judged", ())] * is_noticed
         if promise in HARMLESS:
             print(f"{promise}: FALSE ALARM: {found[0].what[:130]}" if found else f"{promise}: no alarm", flush=True)
             missed += bool(found)

@@ -41,7 +41,7 @@ class History(View):
         for (tenant, batch), seen in self.seen.items():
             answered = answers[record.home(tenant)]
             name, jobs = f"{tenant}/{batch}", [each for each in seen if each.job]
-            if not jobs or tenant.endswith(SPANS):  # Calls of `shardproof span` start those.
+            if not jobs or tenant.endswith(SPANS):  # covering.py judges their runs.
                 continue
             doubt = lambda call: is_in_doubt(call) or call["n"] not in kept
             calls = [call for call in record.writes.get((tenant, batch), []) if is_in_doubt(call) or job_of(call)]
@@ -93,7 +93,7 @@ class History(View):
                     not end.job["failure"]["reason"]
                     or run["code"] in ("internal", "too_many_attempts")
                     or run["code"] == "witness_lost"
-                    and not record.was_damaged(run["statement"], end)
+                    and not record.was_damaged(run["statement"], end.t1)
                 ):
                     self.fail("P14", f"{name} failed as {end.job['failure']}", end)
 
@@ -129,7 +129,7 @@ class History(View):
                     or sent["deadline"]
                     or sent["quality"] != "good"
                     or excused
-                    or record.was_damaged(sent["statement"], over_all)
+                    or record.was_damaged(sent["statement"], over_all.t1)
                 )
                 if not could_fail and ("P13" in rules and tries < last or "P20" in rules and tries == last and skipped):
                     return False
@@ -163,6 +163,7 @@ class History(View):
                 "P20": "a live run that was skipped",
                 "P17": "a run that outlived its deadline",
             }
+            self.count_runs(name, runs, calls)
             if not match(set(rules)):
                 promise = next(rule for count, rule in enumerate(rules) if not match(set(list(rules)[: count + 1])))
                 self.fail(
@@ -173,6 +174,18 @@ class History(View):
                     ),
                 )
 
+    def count_runs(self, name, runs, calls):
+        sent = [(call["statement"], call["witness"]) for call in calls if "statement" in call and job_of(call)]
+        self.count("P12", name, len(runs) > 1 or len(sent) > len(set(sent)))
+        for tries, run in runs.items():
+            case, starters = (name, tries), run["starters"]
+            self.count("P14", case, run["end"] and all(call.get("quality") == "good" for call in starters))
+            self.count("P15", case)
+            self.count("P16", case, run["code"] == "deadline_passed")
+            self.count("P17", case, run["live"] and all(call.get("deadline") for call in starters))
+            self.count("P18", case, any(run["code"] in codes for codes in FAILS_AS.values()))
+            self.count("P106", case, run["end"] and all(call.get("quality") == "misstated" for call in starters))
+
     def writes(self):
         record, reasons = self.record, {}
         for call in (call for op in WRITES for call in self.calls[op]):
@@ -180,7 +193,13 @@ class History(View):
             seen = self.seen.get((call["who"], call["batch"]), [])
             before = max((each for each in seen if each.t1 < call["t0"]), key=version, default=None)
             after = min((each for each in seen if each.t0 > call["t1"]), key=version, default=None)
+            is_taken = before and before.job and before.state not in ("failed", "skipped")
+            if is_taken and "statement" in call and (job or code == "conflict"):
+                self.count("P13", call["n"], call["statement"] != before.job["statement"])
+            self.count("P19", call["n"], job and op in ("cancel", "skip", "retry"))
             if job and op in ("submit", "open"):
+                self.count("P3", call["n"])
+                self.count("P4", call["statement"], all(c["quality"] != "good" for c in record.sent[call["statement"]]))
                 if (job["statement"], job["batch"]) != (call["statement"], call["batch"]):
                     self.fail("P3", f"{name} was acknowledged with another statement", call)
                 if (
@@ -244,6 +263,7 @@ class History(View):
                     and after.job["failure"]["code"]
                     in ("unsatisfied_witness", "malformed_witness", "calculator_failed"),
                 }.get(op, is_rival and state != "failed")
+                self.count("P21", call["n"])
                 if not is_true:
                     self.fail(
                         "P21",
@@ -253,6 +273,7 @@ class History(View):
                         after,
                     )
             if code == "queue_full":
+                self.count("P22", call["n"])
                 reached = max((bound.low for bound in self.frontier[call["who"]] if bound.t1 < call["t0"]), default=0)
                 if call["reply"].get("retry_after_ms") is None or call["batch"] <= reached:
                     self.fail("P22", f"{op} of {name} got {call['reply']} with the frontier at {reached}", call)
@@ -288,6 +309,7 @@ class History(View):
                     if (s["circuit"], s["public"], s["witnesses"])
                     == (proof["circuit"], proof["public"], proof.get("witnesses", 1))
                 ]
+                self.count("P2", (tenant, batch))
                 if not mine:
                     self.fail(
                         "P2",
@@ -297,6 +319,7 @@ class History(View):
                     )
                 for statement in (mine or expected)[:1]:
                     record.to_verify.setdefault((statement["digest"], proof["proof"]), line)
+            self.count("P42", (tenant, batch), any(each.job and each.job["attempts"] for each in seen))
             if over := next(
                 (each for each in seen if each.job and each.job["attempts"] > each.job["barriers"] + 2), None
             ):
@@ -304,12 +327,15 @@ class History(View):
             if again := next((each for each in seen if each.job and each.job["attempts"] > 1), None):
                 is_true = all(call.get("quality", "good") == "good" for call in record.writes.get((tenant, batch), ()))
                 liars = record.liars[tenant, batch]
+                self.count("P41", (tenant, batch), is_true and liars & set(record.convicted))
                 if is_true and not liars & set(record.convicted) and not record.was_convicted_unseen(liars, again.t1):
                     self.fail(
                         "P41",
                         f"{tenant}/{batch} took {again.job['attempts']} attempts, and none of its liars {[w[:10] for w in record.liars[tenant, batch]]} was named",
                         again,
                     )
+            blame_ms = max((each.job["blame_ms"] for each in seen if each.job), default=0)
+            self.count("P43", (tenant, batch), 0 < blame_ms <= 10_000)
             if slow := next((each for each in seen if each.job and each.job["blame_ms"] > 10_000), None):
                 if not any(
                     fault["t0"] < slow.t1 and fault["t1"] + 10 > slow.job["acknowledged_at"] / 1000
@@ -327,6 +353,7 @@ class History(View):
             count = len(self.broken)
             for stored in (call for call in calls if call["op"] == "slices" and call["t0"] > since):
                 for later in (call for call in submits[upload] if call["t0"] > stored["t1"]):
+                    self.count("P30", upload, later["status"] == 200)
                     if (
                         later["op"] == "upload"
                         and later["status"] == 200
@@ -383,6 +410,7 @@ class History(View):
         for (cell, number), (call, entry) in [*verdicts.items(), *receipts.items()]:
             entry = entry.get("receipt", entry)
             home, known = homes.setdefault(owner_of(entry["tenant"]), (cell, call))
+            self.count("P96", owner_of(entry["tenant"]), len(record.cells) > 1)
             if not home == cell == entry.get("cell", 0):
                 self.fail(
                     "P96", f"{entry['tenant']} is of cell {home}, and has entry {number} of cell {cell}", known, call
@@ -397,6 +425,8 @@ class History(View):
             ):
                 self.fail("P49", f"receipt {number} does not follow the one before, or is not what was signed", call)
             was, earlier = by_run.setdefault((receipt["run"], receipt["history"]), (call, number))
+            self.count("P49", signed["digest"])
+            self.count("P50", signed["digest"])
             if earlier != number:
                 self.fail("P50", f"run {receipt['run'][:8]} has receipts {earlier} and {number}", was, call)
             if receipt["proved"]:
@@ -408,12 +438,9 @@ class History(View):
             ):
                 self.fail("P66", f"receipt {number} has a new history, with no restore", call)
             cut = record.cuts[era - 1] if era else {}
-            if (
-                cut.get("kind") == "restore"
-                and call["t0"] > since
-                and record.first_histories.get(receipt["history"], NEVER) < since
-                and record.run_began.get(receipt["run"], 0) > since
-            ):
+            is_new = cut.get("kind") == "restore" and min(call["t0"], record.run_began.get(receipt["run"], 0)) > since
+            self.count("P66", signed["digest"], is_new)
+            if is_new and record.first_histories.get(receipt["history"], NEVER) < since:
                 self.fail("P66", f"receipt {number} is from after a restore, and has the old history", cut, call)
             used = collections.Counter(
                 (line["chunk"], line["barrier"])
@@ -421,20 +448,25 @@ class History(View):
                 for line in worker["lines"]
                 if line["credit"] in ("used", "used_hedge")
             )
+            self.count("P51", signed["digest"], used)
             if max(used.values(), default=0) > 1:
                 self.fail("P51", f"receipt {number} credits a chunk's barrier twice", call)
+            has_lost_data = record.has_lost_data(receipt, call)
+            self.count("P90", signed["digest"], receipt["workers"] and not has_lost_data)
             for worker in receipt["workers"]:
                 address, credits = worker["worker"], {line["credit"] for line in worker["lines"]}
                 if "forfeited" in credits and address not in record.convicted and not record.cuts:
                     self.fail("P38", f"receipt {number} forfeits {address[:10]}, who has no verdict", call)
-                if "unchecked" in credits and not record.of["damage"] and not record.cuts:
-                    self.fail("P90", f"receipt {number} leaves {address[:10]} unchecked, and no data was lost", call)
-                if credits - {"forfeited", "late"} and any(
+                if "unchecked" in credits and not has_lost_data:
+                    self.fail("P90", f"receipt {number} leaves {address[:10]} unchecked, and its run lost no data", call)
+                is_convicted = any(
                     record.judged.get(v["evidence"], {}).get("run") == receipt["run"]
                     and v["worker"] == address
                     and (not era or known["t0"] > since)
                     for known, v in verdicts.values()
-                ):
+                )
+                self.count("P52", (signed["digest"], address), is_convicted)
+                if is_convicted and credits - {"forfeited", "late"}:
                     self.fail(
                         "P52",
                         f"receipt {number} gives {credits} to {address[:10]}, who is convicted for that run",
@@ -452,14 +484,17 @@ class History(View):
                     receipt["steps"][line["barrier"]] == "calculate" for line in worker["lines"]
                 ):
                     self.fail("P106", f"receipt {number} has a line for a false lot of {address[:10]}", call)
-                if any(
-                    line["credit"] in paid
-                    and (address, receipt["run"], line["chunk"], receipt["steps"][line["barrier"]]) in record.lies
-                    for line in worker["lines"]
-                ):
+                for_lies = {
+                    line["credit"]
+                    for line in (worker["lines"] if paid else ())
+                    if (address, receipt["run"], line["chunk"], receipt["steps"][line["barrier"]]) in record.lies
+                }
+                self.count("P53", (signed["digest"], address), paid and address in record.liars[receipt["run"]])
+                if for_lies & set(paid):
                     self.fail("P53", f"receipt {number} pays {address[:10]} ({behaviour}) for a lie", call)
         for call in (call for call in self.calls["receipts"] if call.get("after") and call["t0"] > since):
             known, ours = receipts.get((call.get("cell", 0), call["start"] - 1), (None, None))
+            self.count("P55", call["n"], ours and call["status"] in (200, 409))
             if ours and (
                 code_of(call) == "forked"
                 and ours["digest"] == call["after"]
@@ -484,6 +519,7 @@ class History(View):
                     due = (
                         1 if feed == "verdicts" else sum(len(worker["lines"]) for worker in entry["receipt"]["workers"])
                     )
+                    self.count("P56", call["n"], number >= call["start"] and known["t1"] < call["t0"])
                     if number >= call["start"] and known["t1"] < call["t0"] and rows[number] != due:
                         self.fail(
                             "P56",
@@ -512,6 +548,7 @@ class History(View):
                 continue
             ended[tenant, job.job["statement"]] += [(call, job) for call in proved[tenant, batch]]
         for (tenant, statement), paid in ended.items():
+            self.count("P6", (tenant, statement), paid)
             if len(paid) > 1:
                 self.fail(
                     "P6",
@@ -557,5 +594,6 @@ class History(View):
                     "receipts.json",
                     "--json",
                 )
+                self.count("P54", name, code in (0, 1))
                 if code == 0 or json.loads(said or "{}").get("without_receipt"):
                     self.fail("P54", f"notes/{name}: {said[:300]}", record.of["end"][0])

@@ -164,12 +164,14 @@ class Load(Scenes):
                 self.crowd = list(pool.map(Rollup, itertools.repeat(self.world), CROWD, itertools.cycle(circuits)))
         with self.scene("overload"), self.running(self.crowd):
             before, rate = self.keep_busy()
-            t0, offered = now(), 0
+            t0, offered, ebb = now(), 0, threading.Event()
+            self.world.loop([], ebb, lambda _: ebb.wait(4) or self.send(self.tenant.fresh(self.caller.random)), None)
             while now() < t0 + (PHASE_S if sum(map(Rollup.unpublished, self.crowd)) >= BACKLOG else 4 * PHASE_S):
                 for each in self.random.choices(self.crowd, SHARES, k=int((now() - t0) * EXCESS * rate) - offered):
                     each.due.release()
                     offered += 1
                 time.sleep(0.02)
+            ebb.set()
             flood, is_killed = [t0, now()], next(self.kills)
             if is_killed:
                 with self.paused([self.nemesis.pick(self.random, ["leader"])], "hold", "release"):

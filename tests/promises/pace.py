@@ -1,6 +1,9 @@
-"""The promises about time, P87 to P89. A proof counts from the moment at which a client first had it."""
+"""The promises about time, P71 and P87 to P89. A proof counts from the moment at which a client first had it."""
 
-from answers import NEVER, code_of, job_of
+import bisect
+
+from answers import LIVE, NEVER, code_of, group, job_of, version
+from programs import SLOT_S
 
 MARKED_WITHIN_S = 30
 STREAM_GAP_S, ONE_IN = 2, 5
@@ -17,8 +20,34 @@ class Pace:
 
     def judge(self):
         """Returns the figures of each scene, for the report."""
+        self.nothing_hangs()
         judges = {"slowed": self.slowed, "stream": self.stream, "overload": self.overload}
         return {kind: list(map(judge, self.record.of[kind])) for kind, judge in judges.items() if self.record.of[kind]}
+
+    def turns(self):
+        """When each job of the tenants who overload the fleet is due, by their own count: once they have had
+        as many proofs as they had acknowledgements before it. No other tenant's job gets such time."""
+        crowd = {tenant for line in self.record.of["overload"] for tenant in line["tenants"]}
+        shown = {
+            job: min((each.t1 for each in seen if each.job), default=NEVER)
+            for job, seen in self.record.view.seen.items()
+            if job[0] in crowd
+        }
+        arrivals, proofs = sorted(shown.values()), [0, *sorted(at for job, at in self.had.items() if job in shown)]
+        return {job: proofs[min(bisect.bisect_left(arrivals, at), len(proofs) - 1)] for job, at in shown.items()}
+
+    def nothing_hangs(self):
+        turns = self.turns()
+        for job, seen in self.record.view.seen.items():
+            runs = group()
+            for each in (each for each in seen if each.state in LIVE):
+                runs[each.tries].append(each)
+            for tries, live in runs.items():
+                a, b = min(live, key=lambda each: each.t1), max(live, key=lambda each: each.t0)
+                ended = min((each.t1 for each in seen if version(each) > version(a)), default=NEVER)
+                self.view.count("P71", (job, tries), min(ended, self.had.get(job, NEVER)) - a.t1 <= SLOT_S)
+                if b.t0 - a.t1 > SLOT_S and (calm := self.record.calm(max(a.t1, turns.get(job, 0)), b.t0)) > SLOT_S:
+                    self.view.fail("P71", f"{job[0]}/{job[1]} stayed live for {calm:.0f} s that no fault touched", a, b)
 
     def slowed(self, line):
         marks = (
@@ -29,6 +58,7 @@ class Pace:
             if (worker["address"], worker["state"]) == (line["address"], "unresponsive")
         )
         marked = min(marks, default=None)
+        self.view.count("P87", line["n"], marked and marked - line["t0"] <= MARKED_WITHIN_S)
         if (calm := self.record.calm(line["t0"], marked or line["t1"])) > MARKED_WITHIN_S:
             self.view.fail("P87", f"a worker ({line['how']}) was not shown as unresponsive for {calm:.0f} s", line)
         return {line["how"]: marked and round(marked - line["t0"], 1)}
@@ -39,6 +69,7 @@ class Pace:
             job, due = (line["who"], line["first"] + index), line["t0"] + index * STREAM_GAP_S
             waits.append(self.record.calm(due, min(self.had.get(job, NEVER), line["t1"])))
             spoiled += any(each.job and each.job["attempts"] > 1 for each in self.record.view.seen.get(job, ()))
+            self.view.count("P88", job, self.had.get(job, NEVER) - due <= ONE_IN * STREAM_GAP_S)
             if waits[-1] > ONE_IN * STREAM_GAP_S:
                 self.view.fail("P88", f"{job[0]}/{job[1]} had no proof {waits[-1]:.0f} s after it was due", line)
         return {"batches": line["count"], "spoiled": spoiled, "longest calm wait, s": round(max(waits), 1)}
@@ -59,6 +90,8 @@ class Pace:
                 t0, t1 = ended.job["acknowledged_at"] / 1000, ended.job["finished_at"] / 1000
                 took = self.record.calm(max(t0, line["flood"][0]), min(t1, line["backlog"][1]))
                 longest = max(longest, took)
+                is_beside = line["flood"][0] < t0 and t1 < line["backlog"][1]
+                self.view.count("P107", (tenant, batch), is_beside and t1 - t0 <= TARGET_S)
                 if took > TARGET_S:
                     self.view.fail("P107", f"{tenant}/{batch} took {took:.0f} s beside a backlog", ended, line)
         return round(longest, 1)
@@ -74,6 +107,7 @@ class Pace:
         usual = min((rate for rate in busy if rate is not None), default=None)
         rates = {"flood": self.rate(times, *line["flood"]), "backlog": self.rate(times, peak, end)}
         for phase, rate in rates.items():
+            self.view.count("P89", (line["n"], phase), None not in (rate, usual))
             if rate == 0 or None not in (rate, usual) and rate < (1 - NOISE) * usual:
                 self.view.fail("P89", f"{rate} proofs a second during the {phase}, and {busy} with less to do", line)
         return {

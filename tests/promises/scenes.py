@@ -7,15 +7,19 @@ import random
 import shutil
 import stat
 import time
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 
+from aims import BY_THE_RECORD, acts_of
 from clients import LIVE, Batch, Caller, Circuit
 from cluster import Node, now, sh
 from hostile import Hostile
 from programs import SLOT_S, blake3
+from unreadable import unreadable
 
-SCENES = ["hostile", "bad-blobs", "slow-store", "large-lie", "sitter"]
+SCENES = ["hostile", "bad-blobs", "slow-store", "large-lie", "sitter", "passing-errors", "cut-first"]
 BLOBS = ["pack", "shard", "cut_key", "copies", "slice_of_a_lie"]
+KEPT_TWICE = ("archive/job/", "archive/receipt/", "proofs/", "receipts/", "evidence/")
+ERRORS_S = 45
 SLOW_LINK = "20mbit"
 
 
@@ -32,12 +36,30 @@ class Scenes:
         self.attacks, self.blobs = (
             shuffled([name for name in each if name in only] or each) for each in (Hostile.ATTACKS, BLOBS)
         )
+        self.erring = shuffled([name for name in BLOBS[:4] if name in only] or BLOBS[:4])
+        self.links = itertools.cycle(["workers", "bucket"])
+        self.acts, self.judged, self.is_calm = acts_of(names, only), set(), not nemesis.plain
         self.crashes = itertools.cycle(["before the lie", "after the lie", "no cut"])
         self.turns = shuffled([name for name in names for _ in range({"hostile": 5, "bad-blobs": 2}.get(name, 1))])
 
     def play(self, _):
         if not self.curtain.wait(self.random.uniform(1, 3)):
-            getattr(self, next(self.turns).replace("-", "_"))()
+            name = next(self.turns)
+            kinds = {"hostile": self.attacks, "bad-blobs": self.blobs, "passing-errors": self.erring}.get(name)
+            self.perform((name, next(kinds)) if kinds else (name,))
+
+    def perform(self, act):
+        getattr(self, act[0].replace("-", "_"))(*act[1:])
+        if self.is_calm:
+            self.judged |= self.acts.get(act, set()) & BY_THE_RECORD
+
+    def play_the_rest(self):
+        """In calm time, whatever was not reached or was excused. A scene can miss its cue, so it gets three tries."""
+        self.is_calm = True
+        for act, promises in [*self.acts.items()] * 3:
+            if promises - self.judged:
+                self.record.await_calm()
+                self.perform(act)
 
     def is_over(self):
         return self.curtain.is_set()
@@ -52,6 +74,8 @@ class Scenes:
         """The checker counts only the time that no other fault touched, so this waits somewhat longer."""
         t0, result = now(), self.until(condition, seconds + 20)
         self.record.add("expected", promise=promise, what=what, within=seconds, held=bool(result), t0=t0, t1=now())
+        if self.is_calm or now() - t0 <= seconds:
+            self.judged.add(promise)
         return result
 
     def observe(self, promise, what, held):
@@ -97,8 +121,7 @@ class Scenes:
 
     # A hostile tenant.
 
-    def hostile(self):
-        attack = next(self.attacks)
+    def hostile(self, attack):
         with self.scene("hostile", name=attack, attack=attack):
             with getattr(self.attacker, attack)(self.attacker.withdraw()):
                 self.expect(
@@ -151,8 +174,7 @@ class Scenes:
                 shutil.rmtree(node.dir / "key-cache", ignore_errors=True)
                 node.release()
 
-    def bad_blobs(self):
-        kind = next(self.blobs)
+    def bad_blobs(self, kind):
         with self.scene("bad-blobs", name=f"bad {kind}"):
             if kind == "copies":
                 return self.damage_first_copies()
@@ -174,7 +196,7 @@ class Scenes:
                     largest = max((data for _, data in batch.sliced["slices"].values()), key=len)
                     for key in set(self.stored("_uploads/")) - before if kind == "pack" else ():
                         if largest in self.read(key):
-                            self.damage(key, loses=batch.id)
+                            self.damage(key, loses=batch.digest)
                     self.forget_caches()
                 if number is not None:
                     self.expect(
@@ -184,6 +206,31 @@ class Scenes:
                     mend = lambda: self.tenant.register(self.caller, batch.circuit, keep=False)
                     self.expect("P76", "a circuit whose shard gives errors is registered again", mend)
             self.expect("P76", f"a batch is proved after its {kind} gave errors", self.proves(batch))
+
+    def passing_errors(self, kind):
+        """A new leader and its workers get errors for every copy of one kind of blob, and then no more. No byte is lost."""
+        if not (fresh := self.circuit("random", 12, 10, "powers")) or not self.world.slicer.slice(batch := fresh()):
+            return
+        known, path = self.world.slicer.known, f"/v1/circuits/{batch.id}"
+        if kind != "shard":  # The workers would keep that.
+            self.until(self.proves(fresh()), 30)
+        with self.scene("passing-errors", name=f"errors on {kind}", disturbs=True), ExitStack() as errors:
+            with self.paused(self.cluster.workers + self.cluster.rented, "hold", "release"):
+                before, number = set(self.stored("_uploads/")), self.send(batch, "slices")
+                prefixes = {
+                    "pack": set(self.stored("_uploads/")) - before,
+                    "shard": [f"keys/{blake3(known[f'{path}/shards/0'])}"],
+                    "cut_key": [f"keys/{known[path]['cut_key']}"],
+                    "copies": KEPT_TWICE,
+                }[kind]
+                hits = errors.enter_context(unreadable(self.cluster, tuple(prefixes)))
+                self.forget_caches()
+            time.sleep(ERRORS_S)
+        self.record.add("errors", blob=kind, hits=len(hits))
+        if hits and number is not None:  # P14 judges how the job ends.
+            has_ended, proves = lambda: self.job(number)["state"] not in LIVE, self.proves(fresh())
+            what = f"a job ends and its circuit proves another, after passing errors on {kind}"
+            self.expect("P118", what, lambda: has_ended() and proves())
 
     def convict_for_a_lost_slice(self) -> None:
         """The witness is never sent again. The liar stays, since it may have the only copy, and hands that back."""
@@ -218,7 +265,7 @@ class Scenes:
                     for key in set(self.stored("_uploads/")) - before:
                         pack = self.read(key)
                         if any(data in pack for _, data in batch.sliced["slices"].values()):
-                            self.damage(key, loses=batch.id)
+                            self.damage(key, loses=batch.digest)
                     self.forget_caches()
                 return bool(self.until(has_lied, 20, 0.02))
             finally:
@@ -227,7 +274,7 @@ class Scenes:
 
     def damage_first_copies(self):
         """Of what cannot be made again. The readers and the last sweep must find all of it."""
-        for prefix in ("archive/job/", "archive/receipt/", "proofs/", "receipts/", "evidence/"):
+        for prefix in KEPT_TWICE:
             keys = [key for key in self.stored(prefix) if not key.endswith(".copy")]
             hits = filter(self.damage, self.random.sample(keys, min(len(keys), 20)))
             list(itertools.islice(hits, 3))
@@ -242,6 +289,26 @@ class Scenes:
             finally:
                 for node in nodes:
                     getattr(node, undo)()
+
+    # A link that is cut before an election.
+
+    def cut_first(self):
+        """A standby loses its workers or its bucket, and is then the only candidate. The others come back healthy."""
+        c, link, leader = self.cluster, next(self.links), self.cluster.leader()
+        victim = self.random.choice([node for node in c.coordinators if node is not leader])
+        ends = c.bucket if link == "bucket" else [node for node in c.servers if node.kind == "worker"]
+        pairs = {("packets", *pair) for node in ends for pair in itertools.permutations((victim.ip, node.ip))}
+        with self.scene("cut-first", name=f"cut from {link}, then elected", node=victim.name):
+            c.cut(pairs, +1)
+            try:
+                time.sleep(10)  # Its sessions end.
+                with self.paused([node for node in c.coordinators if node is not victim], "hold", "release"):
+                    is_elected = self.until(lambda: c.leader() is victim, 15)
+                if is_elected or link == "bucket":
+                    what = f"a batch is proved though {victim.name} lost its {link} before an election"
+                    self.expect("P119", what, self.proves(self.tenant.fresh(self.random)))
+            finally:
+                c.cut(pairs, -1)
 
     # A slow store.
 

@@ -6,12 +6,18 @@ A tenant's spans are read as the batches of a tenant NAME.spans, so the promises
 import subprocess
 import time
 
-from cluster import now, sh
+from cluster import Cluster, now, sh
 from programs import SHARDPROOF, SLOT_S, SPANS
 
 from clients import LIVE, Caller, Tenant, World
 
 BEHIND_A_GAP_S = 30 + 30  # The documented wait, and as much again for the proof.
+FAR_AHEAD = 100_000  # A start at which no span can be made, so that it can be taken back.
+
+
+def span_command(cluster: Cluster, who: str, urls: str, size: int, max_wait: int) -> list:
+    options = ["--url", urls, "--token", cluster.tokens[who], "--from", 0, "--size", size, "--max-wait", max_wait]
+    return [SHARDPROOF, "span", *options, *["--only"] * (World.SPANNING[who] == "only")]
 
 
 class Series(Tenant):
@@ -27,13 +33,15 @@ class Series(Tenant):
         for name in ("span", "rival span"):
             world.loop(world.readers, world.over, self.run_command, Caller(world, self.owner.name, name))
         if World.SPANNING[self.owner.name] == "only":
-            world.loop(world.writers, world.calm, self.leave_gap, Caller(world, self.owner.name, "gap"))
+            world.loop(world.writers, world.calm, self.leave_gaps, Caller(world, self.owner.name, "gap"))
 
-    def leave_gap(self, caller: Caller) -> None:
-        """Sends a batch behind one that stays missing, unless another writer happens to skip it."""
+    def leave_gaps(self, caller: Caller) -> None:
+        if not self.world.calm.wait(caller.random.uniform(20, 120)) and self.world.writing.is_set():
+            self.leave_gap(caller)
+
+    def leave_gap(self, caller: Caller) -> bool:
+        """Sends a batch behind one that stays missing. Returns False if another writer got in the way."""
         world, owner = self.world, self.owner
-        if world.calm.wait(caller.random.uniform(20, 120)) or not world.writing.is_set():
-            return
         gap, number = owner.numbers(2)
         job, t0 = owner.submit(caller, number, owner.fresh(caller.random), way="parts"), now()
         is_live, t1 = bool(job) and job["state"] in LIVE, t0
@@ -43,23 +51,23 @@ class Series(Tenant):
             if status in (200, 404):
                 is_live, t1 = status == 200 and job["state"] in LIVE, asked
             time.sleep(0.5)
-        what = f"{owner.name}/{number} ends behind a missing batch"
-        self.cluster.record.add(
-            "expected", promise="P112", what=what, within=BEHIND_A_GAP_S, held=not is_live, t0=t0, t1=t1
-        )
+        is_open = caller.call("status", "GET", f"/v1/batches/{gap}", batch=gap)[0] == 404
+        is_case = is_live or (is_open and isinstance(job, dict) and job.get("state") == "proved")
+        if is_case:
+            what = f"{owner.name}/{number} ends behind a missing batch"
+            self.cluster.record.add(
+                "expected", promise="P112", what=what, within=BEHIND_A_GAP_S, held=not is_live, t0=t0, t1=t1
+            )
         for each in (gap, number):
             owner.busy.pop(each, None)
+        return is_case
 
     def run_command(self, caller: Caller) -> None:
         c, rng, t0 = self.cluster, caller.random, now()
-        command = c.cli.inside(
-            *(SHARDPROOF, "span", "--url", c.urls(), "--token", c.tokens[caller.who], "--from", 0),
-            *("--size", rng.randint(2, 8), "--max-wait", rng.choice([1, 3, 6])),
-            *["--only"] * (World.SPANNING[caller.who] == "only"),
-        )
+        command = c.cli.inside(*span_command(c, caller.who, c.urls(), rng.randint(2, 8), rng.choice([1, 3, 6])))
         try:
             done = sh(*command, check=False, env=c.env, timeout=rng.uniform(0.5, 20))
-            c.record.add("span-exit", who=caller.who, code=done.returncode, said=done.stderr[-2000:], t0=t0, t1=now())
+            c.record.add("span-exit", who=caller.who, code=done.returncode, said=done.stderr, t0=t0, t1=now())
         except subprocess.TimeoutExpired:
             pass
         time.sleep(rng.choice([0.2, 1, 6]))
