@@ -432,13 +432,24 @@ class Record:
                 and all(e[key] == verdict[key] for key in ("tenant", "batch", "chunk", "step"))
                 and request in (None, e["request"])
             )
-            view.count("P36", name)
-            if not any(map(is_it, self.logs.get(verdict["worker"], ()))):
+            is_logged = any(map(is_it, self.logs.get(verdict["worker"], ())))
+            view.count("P36", name, is_logged)
+            if not is_logged and not self.may_be_a_false_lot(verdict):
                 view.fail(
                     "P36",
                     f"verdict {verdict['number']} names {verdict['worker'][:10]} ({self.workers.get(verdict['worker'], {}).get('behaviour')}), who logged no such lie",
                     known,
                 )
+
+    def may_be_a_false_lot(self, verdict):
+        """For as long as no rogue logs its lots: it has that habit, and the batch had been sent to be calculated."""
+        sent = self.writes.get((verdict["tenant"], verdict["batch"]), ())
+        return (
+            verdict["step"] == "calculate"
+            and not any(step == "calculate" for *_, step in self.lies)
+            and self.workers[verdict["worker"]]["behaviour"].endswith("-lot")
+            and any(call.get("way") == "stated" and 1000 * call["t0"] < verdict["at"] for call in sent)
+        )
 
     def challenges(self, view):
         asked = collections.defaultdict(dict)
