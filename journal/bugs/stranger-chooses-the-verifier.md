@@ -6,7 +6,7 @@
 
 **Cause.** The second call replaced a change at the next batch, unless `settled` had reached it.
 
-**Fix.** That call is refused until the earlier batches are settled.
+**Fix.** That call is refused until the earlier batches are settled. The script that showed it now ends at that refusal.
 
 **Cost.** Rollups that are deployed keep the old rule.
 

@@ -63,6 +63,7 @@ async fn receipts_that_are_paid_by_hand_after_the_market_has_read_them_are_not_p
     let _worker = stage.start(&member, None).unwrap();
     stage.chain.call("anvil_setBalance", json!([stage.payer.address(), "0x0"])).await.unwrap();
     stage.prove(0).await.unwrap();
+    stage.prove(1).await.unwrap();
     let by_hand = stage.tally().await.unwrap()[&member.address];
     let counter = Counter::new(&stage.market_url.parse().unwrap()).unwrap();
     let is_read = async || Ok(counter.pay(member.address).await?.earned == by_hand);

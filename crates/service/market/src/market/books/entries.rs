@@ -1,13 +1,13 @@
 //! What each run adds to its workers' earnings. The sums change only together with these.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use alloy_primitives::U256;
 use anyhow::Result;
 use redb::{ReadableTable, Table, TableDefinition, WriteTransaction};
 use serde::{Deserialize, Serialize};
 use shardproof_circuit::Digest;
-use shardproof_protocol::{Address, Id, Payslip, Settled, api::NumberedReceipt};
+use shardproof_protocol::{Address, Id, Settled, api::NumberedReceipt};
 
 use super::EARNED;
 
@@ -32,8 +32,13 @@ pub(super) struct Entry {
 impl Entry {
     pub(super) fn counting(self, first: &NumberedReceipt, price: u128) -> Self {
         let receipt = &first.receipt.receipt;
-        let workers = BTreeSet::from_iter(receipt.workers.iter().map(|it| it.worker));
-        let costs = workers.into_iter().map(|it| (it, Payslip::of(receipt, it).earned())).collect();
+        let mut costs = BTreeMap::<_, u64>::new();
+        for account in &receipt.workers {
+            let lines = account.lines.iter().filter(|line| line.credit.is_earned());
+            let sum = costs.entry(account.worker).or_default();
+            *sum = lines.map(|line| receipt.cost(line.barrier)).fold(*sum, u64::saturating_add);
+        }
+        let costs = costs.into_iter().collect();
         Self {
             receipt: Some((first.cell(), first.number, first.receipt.digest)),
             costs,

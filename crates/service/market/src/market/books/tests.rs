@@ -1,0 +1,139 @@
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+
+use redb::{BackendError, StorageBackend, backends::InMemoryBackend};
+use shardproof_protocol::api::{Credit, Receipt, ReceiptLine, WorkerReceipt};
+use shardproof_protocol::{Identity, SignedReceipt};
+
+use super::*;
+
+const WORKER: Address = Address([7; 20]);
+
+/// Each run earns a cost of 10, and has a line that earns nothing.
+fn page(signer: u8, from: ReceiptCursor, runs: &[u8]) -> Vec<NumberedReceipt> {
+    let mut page = Vec::<NumberedReceipt>::new();
+    for &run in runs {
+        let at = page.last().map_or(from, NumberedReceipt::cursor);
+        let line = |credit| ReceiptLine { chunk: 0, barrier: 0, credit };
+        let lines = vec![line(Credit::Used), line(Credit::Late)];
+        let receipt = Receipt {
+            number: at.from,
+            previous: at.after,
+            run: Id([run; 16]),
+            costs: vec![10],
+            workers: vec![WorkerReceipt { worker: WORKER, lines }],
+            ..Receipt::default()
+        };
+        page.push(SignedReceipt::sign(&Identity::from_seed([signer; 32]), receipt).into());
+    }
+    page
+}
+
+fn count(books: &Books, from: ReceiptCursor, page: &[NumberedReceipt], price: u128) -> Result<u64> {
+    books.count((0, from), page, Tally::new(Identity::from_seed([1; 32]).address()), price)?;
+    Ok(books.earned_by(WORKER)?.to())
+}
+
+#[test]
+fn a_run_is_paid_once_at_the_price_of_its_day_through_restarts_and_forks() {
+    let dir = tempfile::tempdir().unwrap();
+    let books = Books::open(dir.path(), "one").unwrap();
+    books.set_off(&[Id([9; 16])].into(), &[]).unwrap();
+    assert_eq!(count(&books, 0.into(), &page(1, 0.into(), &[1, 9, 2, 3]), 1).unwrap(), 30);
+    drop(books);
+    assert!(Books::open(dir.path(), "another").is_err());
+    let books = Books::open(dir.path(), "one").unwrap();
+    let fork = books.place(0, 1).unwrap();
+    assert_eq!(count(&books, fork, &page(1, fork, &[3, 4]), 100).unwrap(), 1030);
+    assert_eq!([0, 1].map(|cell| books.place(cell, u64::MAX).unwrap().from), [3, 0]);
+}
+
+#[test]
+fn what_was_paid_by_hand_is_set_off_once_whether_it_is_given_before_or_after_its_receipt() {
+    let claim = |run| Settled {
+        worker: WORKER,
+        run: Id([run; 16]),
+        cost: 3,
+        in_full: true,
+        ..Settled::default()
+    };
+    let dir = tempfile::tempdir().unwrap();
+    let books = Books::open(dir.path(), "one").unwrap();
+    books.set_off(&[].into(), &[claim(1)]).unwrap();
+    assert_eq!(count(&books, 0.into(), &page(1, 0.into(), &[1, 2, 3]), 2).unwrap(), 2 * 27);
+    for _ in 0..2 {
+        books.set_off(&[Id([3; 16])].into(), &[claim(1), claim(2), claim(3)]).unwrap();
+        assert_eq!(books.earned_by(WORKER).unwrap(), U256::from(2 * 14));
+    }
+}
+
+#[test]
+fn books_from_before_there_were_entries_set_off_what_they_have_counted() {
+    let dir = tempfile::tempdir().unwrap();
+    let books = Books::open(dir.path(), "one").unwrap();
+    count(&books, 0.into(), &page(1, 0.into(), &[1, 2, 3]), 7).unwrap();
+    let change = books.change().unwrap();
+    assert!(change.delete_table(PRICES).unwrap() && change.delete_table(entries::ENTRIES).unwrap());
+    change.commit().unwrap();
+    books.upgrade(5).unwrap();
+    books.set_off(&[Id([3; 16])].into(), &[]).unwrap();
+    assert_eq!(books.earned_by(WORKER).unwrap(), U256::from(7 * 20));
+    assert_eq!(books.prices(5).unwrap().earlier, [(0, 2, 7)]);
+}
+
+/// A disk that takes nothing once its flag is set.
+#[derive(Debug)]
+struct Fills(InMemoryBackend, Arc<AtomicBool>);
+
+impl StorageBackend for Fills {
+    fn len(&self) -> Result<u64, BackendError> {
+        self.0.len()
+    }
+
+    fn read(&self, offset: u64, out: &mut [u8]) -> Result<(), BackendError> {
+        self.0.read(offset, out)
+    }
+
+    fn set_len(&self, len: u64) -> Result<(), BackendError> {
+        self.0.set_len(len)
+    }
+
+    fn sync_data(&self) -> Result<(), BackendError> {
+        self.0.sync_data()
+    }
+
+    fn write(&self, offset: u64, data: &[u8]) -> Result<(), BackendError> {
+        match self.1.load(SeqCst) {
+            true => Err(io::Error::from(io::ErrorKind::StorageFull).into()),
+            false => self.0.write(offset, data),
+        }
+    }
+}
+
+#[test]
+fn books_that_a_write_has_failed_on_are_opened_again() {
+    let (dir, is_full) = (tempfile::tempdir().unwrap(), Arc::<AtomicBool>::default());
+    let books = Books::open(dir.path(), "one").unwrap();
+    let disk = Fills(InMemoryBackend::new(), is_full.clone());
+    *locked(&books.tables) = Some(Database::builder().create_with_backend(disk).unwrap());
+    let first = || count(&books, 0.into(), &page(1, 0.into(), &[1]), 1);
+    for full in [true, false] {
+        is_full.store(full, SeqCst);
+        assert!(first().is_err());
+    }
+    books.mend().unwrap();
+    assert_eq!(first().unwrap(), 10);
+}
+
+#[test]
+fn a_page_with_a_bad_receipt_changes_nothing() {
+    let dir = tempfile::tempdir().unwrap();
+    let books = Books::open(dir.path(), "one").unwrap();
+    let good = page(1, 0.into(), &[1]);
+    for bad in [page(2, good[0].cursor(), &[2]), page(1, 5.into(), &[2])] {
+        assert!(count(&books, 0.into(), &[&good[..], &bad].concat(), 1).is_err());
+    }
+    assert_eq!(books.place(0, u64::MAX).unwrap().from, 0);
+    assert_eq!(count(&books, 0.into(), &good, 1).unwrap(), 10);
+}
