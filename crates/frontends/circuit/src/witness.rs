@@ -91,11 +91,15 @@ impl Witness {
         let mut file = Cursor(&bytes);
         let sections = file.preamble("wtns", VERSION)?;
         let (first, mut header) = file.section()?;
+        ensure!(
+            first == HEADER_SECTION,
+            "the first section of a .wtns file must be its header, and this one has type {first}"
+        );
         header.field_header()?;
         let declared_len = header.u32()?;
         let (second, value_bytes) = (file.u32()?, file.u64()?);
         ensure!(
-            (sections, first, second) == (2, HEADER_SECTION, VALUES_SECTION) && header.0.is_empty(),
+            (sections, second) == (2, VALUES_SECTION) && header.0.is_empty(),
             "a .wtns file has a header and then the values, and this one does not"
         );
         ensure!(

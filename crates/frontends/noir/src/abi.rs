@@ -70,7 +70,12 @@ impl Abi {
         let mut table: Map<String, Value> = if text.trim_start().starts_with('{') {
             serde_json::from_str(text).map_err(|error| malformed!("it is not JSON: {error}"))?
         } else {
-            toml::from_str(text).map_err(|error| malformed!("{}", error.to_string().trim_end()))?
+            toml::from_str(text).map_err(|error| {
+                let is_long =
+                    ["out of range", "overflow"].iter().any(|it| error.message().contains(it));
+                let advice = if is_long { ": put a long number in quotes" } else { "" };
+                malformed!("{}{advice}", error.to_string().trim_end())
+            })?
         };
         let (mut parameters, mut result) = (Vec::new(), None);
         if let Some(Returned { abi_type }) = &self.return_type
@@ -212,5 +217,19 @@ fn number(value: &Value) -> Option<BigInt> {
             Some(BigInt::from(num_bigint::BigUint::parse_bytes(digits.as_bytes(), radix)?) * sign)
         }
         _ => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_long_number_without_quotes_is_told_to_take_them() {
+        let abi: Abi = serde_json::from_str(r#"{"parameters": [], "error_types": {}}"#).unwrap();
+        for digits in [30, 70] {
+            let error = abi.encode(&format!("x = {}", "7".repeat(digits))).unwrap_err();
+            assert!(error.to_string().contains("in quotes"), "{error}");
+        }
     }
 }

@@ -22,8 +22,11 @@ pub fn expand(mut args: Vec<OsString>) -> Result<Vec<OsString>> {
         match value {
             Value::Boolean(on) => args.extend(on.then(|| flag.into())),
             value => {
-                let value = text_of(value).with_context(|| format!("{name} in {path}"))?;
-                args.push(format!("{flag}={value}").into());
+                // A list stands for the option repeated.
+                for value in if let Value::Array(items) = value { items } else { vec![value] } {
+                    let value = text_of(value).with_context(|| format!("{name} in {path}"))?;
+                    args.push(format!("{flag}={value}").into());
+                }
             }
         }
     }
@@ -34,9 +37,6 @@ fn text_of(value: Value) -> Result<String> {
     Ok(match value {
         Value::String(text) => text,
         Value::Integer(_) | Value::Float(_) => value.to_string(),
-        Value::Array(items) => {
-            items.into_iter().map(text_of).collect::<Result<Vec<_>>>()?.join(",")
-        }
-        _ => bail!("it must be a string, a number, a boolean or a list"),
+        _ => bail!("it must be a string, a number, a boolean or a list of strings or numbers"),
     })
 }

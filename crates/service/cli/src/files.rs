@@ -5,8 +5,8 @@ pub mod destinations;
 use std::fs::File;
 use std::io::ErrorKind::{PermissionDenied, ReadOnlyFilesystem, ResourceBusy};
 use std::io::{Read, Write};
-use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::os::unix::fs::{FileTypeExt, MetadataExt};
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use encoding_rs::UTF_8;
@@ -19,6 +19,7 @@ use shardproof_protocol::{
     api::{NumberedReceipt, VerdictSummary},
 };
 use shardproof_verifier::{Fr, Proof, VerifyingKey, parse_public};
+use tempfile::{NamedTempFile, TempPath};
 
 /// Far above any of these files, and far below a witness or a setup given by mistake.
 const MAX_BYTES: u64 = 128 << 20;
@@ -29,6 +30,20 @@ pub fn read_key(path: &Path) -> Result<VerifyingKey> {
 
 pub fn read_proof(key: &VerifyingKey, path: &Path) -> Result<Proof> {
     read(path, |bytes| Ok(Proof::from_bytes(key, bytes)?))
+}
+
+/// A pipe can be read only once. If `path` names one, it then names a copy, while the result is kept.
+pub fn unpipe(path: &mut PathBuf) -> Result<Option<TempPath>> {
+    if !path.metadata().is_ok_and(|it| it.file_type().is_fifo()) {
+        return Ok(None);
+    }
+    let mut copy = NamedTempFile::new()?;
+    let copied = File::open(&path).and_then(|mut pipe| std::io::copy(&mut pipe, &mut copy));
+    copied
+        .with_context(|| format!("cannot copy {} to {}", path.display(), copy.path().display()))?;
+    tracing::info!("{} is a pipe, and is read as {}", path.display(), copy.path().display());
+    *path = copy.path().into();
+    Ok(Some(copy.into_temp_path()))
 }
 
 /// The content of a .wasm file, if that looks like one of circom's.

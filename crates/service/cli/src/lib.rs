@@ -49,7 +49,7 @@ struct Cli<C: Subcommand> {
     command: C,
     // It gives output that a program can parse; there is no gain to measure. Off, since people read
     // the default. Turn it on in scripts. No journal entry covers it: see docs/market.md.
-    /// Print one JSON value on standard output.
+    /// Print one JSON value on standard output. A command that goes on, such as span, prints one a line.
     #[arg(long, global = true)]
     json: bool,
     /// A TOML file of options, each as `name = value`. The command line overrides it.

@@ -4,7 +4,7 @@ use std::{fmt::Write, path::PathBuf, pin::pin, time::Duration};
 
 use anyhow::Result;
 use shardproof_client::{Client, ClientConfig, Error};
-use shardproof_protocol::api::{ErrorCode, JobState, JobStatus, Waiting, owner_of};
+use shardproof_protocol::api::{ErrorCode, JobState, JobStatus, SpanMode, Waiting, owner_of};
 
 use crate::output::{Outcome, Output};
 
@@ -85,6 +85,16 @@ pub struct OneBatch {
     pub batch: u64,
     #[command(flatten)]
     pub service: Service,
+}
+
+/// Waits until the span has begun, unless spans are off. Nobody can say beforehand when that will be.
+pub async fn await_span(spans: &Client, span: u64) -> Result<()> {
+    while spans.status(span).await.is_err_and(|it| it.code() == Some(ErrorCode::NotFound))
+        && spans.spanning().await?.mode != SpanMode::Off
+    {
+        tokio::time::sleep(Duration::from_millis(250)).await;
+    }
+    Ok(())
 }
 
 /// Waits until the batch is settled, and meanwhile says what it is waiting for.

@@ -22,6 +22,7 @@ pub struct Args {
 }
 
 pub fn run(mut args: Args, output: Output) -> Result<Outcome> {
+    let _copy = crate::files::unpipe(&mut args.circuit)?;
     let lowered = noir::lower(&mut args.circuit, args.layout.form())?;
     let read = if lowered.is_some() { layout::open } else { layout::convert };
     let circuit = read(&args.circuit, args.layout.choice())?;

@@ -71,7 +71,8 @@ struct Costs {
     parts_to_deploy_first: usize,
 }
 
-pub fn run(args: Args, output: Output) -> Result<Outcome> {
+pub fn run(mut args: Args, output: Output) -> Result<Outcome> {
+    let _copy = crate::files::unpipe(&mut args.circuit)?;
     ensure!(args.chunk_size.is_power_of_two(), "--chunk-size must be a power of two");
     let (circuit, mut other_layouts) = match survey(&args, args.layout.form())? {
         Ok(found) => found,

@@ -29,6 +29,7 @@ pub struct Args {
 }
 
 pub fn run(mut args: Args, output: Output) -> Result<Outcome> {
+    let _copy = crate::files::unpipe(&mut args.circuit)?;
     let unreadable = |path: &PathBuf| format!("cannot read {}", path.display());
     let setup = Setup::open(&args.srs).with_context(|| unreadable(&args.srs))?;
     let _lowered = noir::lower(&mut args.circuit, args.layout.form())?;

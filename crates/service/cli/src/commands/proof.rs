@@ -5,7 +5,7 @@ use shardproof_protocol::api::JobState;
 
 use crate::files;
 use crate::output::{Outcome, Output};
-use crate::service::{OneBatch, Series, describe, wait};
+use crate::service::{OneBatch, Series, await_span, describe, wait};
 
 /// Fetch a batch's proof from a service, in the files that verify reads.
 #[derive(clap::Args)]
@@ -31,6 +31,9 @@ pub fn run(args: Args, output: Output) -> Result<Outcome> {
     let OneBatch { batch, service } = args.target;
     service.call(async |client| {
         let (client, noun) = (args.series.of(client), args.series.noun());
+        if args.wait && args.series.spans {
+            await_span(&client, batch).await?;
+        }
         let job =
             if args.wait { wait(&client, batch).await? } else { client.status(batch).await? };
         if job.state != JobState::Published {

@@ -56,6 +56,10 @@ pub struct Args {
 }
 
 pub fn run(mut args: Args, output: Output) -> Result<Outcome> {
+    let _copies = (
+        files::unpipe(&mut args.circuit)?,
+        args.calculator.as_mut().map(files::unpipe).transpose()?,
+    );
     // Keys can take minutes, so a wrong file is refused first.
     args.calculator.as_deref().map(files::read_calculator).transpose()?;
     let _lowered = noir::lower(&mut args.circuit, args.layout.form())?;

@@ -33,6 +33,9 @@ pub fn run(args: Args, output: Output) -> Result<Outcome> {
         let client = args.series.of(client);
         match args.batch {
             Some(batch) if args.wait => {
+                if args.series.spans {
+                    crate::service::await_span(&client, batch).await?;
+                }
                 report(&args.symbols.name_failure(client.wait(batch).await?), output)
             }
             Some(batch) => report(&args.symbols.name_failure(client.status(batch).await?), output),
