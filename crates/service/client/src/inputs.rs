@@ -23,7 +23,8 @@ impl Client {
         file: &Path,
     ) -> Result<CalculatorInfo, Error> {
         let wasm = tokio::fs::read(file).await.map_err(|error| Error::file(file, error))?;
-        self.put(&format!("/v1/circuits/{circuit}/calculator"), wasm.into()).await
+        let (path, wasm) = (format!("/v1/circuits/{circuit}/calculator"), Bytes::from(wasm));
+        self.transport.set(Method::PUT, &path, |put| put.body(wasm.clone())).await
     }
 
     /// Fetches and compiles the circuit's calculator now, so that the first batch does not wait for that.

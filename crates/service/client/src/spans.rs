@@ -1,7 +1,7 @@
 //! Having runs of batches proved as one.
 
 use reqwest::Method;
-use serde::{Serialize, de::DeserializeOwned};
+use serde::de::DeserializeOwned;
 use shardproof_protocol::api::{SpanRange, SpanSettings, Spanning};
 
 use crate::{Client, Error, transport::parse};
@@ -19,20 +19,13 @@ impl Client {
 
     /// Says whether batches are held for spans.
     pub async fn set_spans(&self, settings: SpanSettings) -> Result<Spanning, Error> {
-        self.put_spans("/v1/spans", &settings).await
+        self.transport.set(Method::PUT, "/v1/spans", |put| put.json(&settings)).await
     }
 
     /// Has these batches proved as one span. It is always safe to call again.
     pub async fn submit_span(&self, span: u64, batches: SpanRange) -> Result<Spanning, Error> {
-        self.put_spans(&format!("/v1/spans/{span}"), &batches).await
-    }
-
-    async fn put_spans(
-        &self,
-        path: &str,
-        body: &(impl Serialize + Sync),
-    ) -> Result<Spanning, Error> {
-        let put = || self.transport.once(Method::PUT, path, |request| request.json(body));
+        let path = format!("/v1/spans/{span}");
+        let put = || self.transport.once(Method::PUT, &path, |request| request.json(&batches));
         parse(&self.transport.repeat(put).await?)
     }
 

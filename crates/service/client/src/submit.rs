@@ -5,7 +5,7 @@ use std::{path::Path, sync::Arc, time::Duration};
 use reqwest::Method;
 use shardproof_circuit::Digest;
 use shardproof_protocol::Id;
-use shardproof_protocol::api::{ErrorCode, JobStatus, NewUpload, OpenUpload, Submission};
+use shardproof_protocol::api::{ApiError, ErrorCode, JobStatus, NewUpload, OpenUpload, Submission};
 use shardproof_prover::CutKey;
 
 use crate::batch::Batch;
@@ -13,8 +13,10 @@ use crate::sliced::SlicedUpload;
 use crate::source::Source;
 use crate::{Client, Error, Slicing};
 
-/// An upload is gone if it expired, or if it was acknowledged and that answer was lost.
-const MAX_OPENINGS: u32 = 4;
+/// An upload is gone if it expired, if it was acknowledged and that answer was lost, or if other
+/// senders of the batch pushed it out. After so many, the next wait longer and longer, within the patience.
+const QUICK_OPENINGS: u32 = 4;
+const OPENING_PAUSE: Duration = Duration::from_millis(500);
 
 /// How a batch is sent.
 #[derive(Clone, Copy, Debug, Default)]
@@ -99,8 +101,11 @@ impl Client {
             witnesses: batch.count,
             public: batch.public.clone(),
             deadline_s: options.deadline_s(),
+            // With any public input, its statement is a stand-in that no true batch has.
+            uncalculated: batch.public.is_empty()
+                && batch.calculated.as_ref().is_some_and(|it| it.witnesses.is_err()),
         };
-        let mut openings = 0;
+        let (mut openings, mut backoff) = (0, self.transport.backoff());
         loop {
             openings += 1;
             let upload = match self.transport.post("/v1/uploads", &new).await? {
@@ -120,7 +125,13 @@ impl Client {
                 SlicedUpload::new(self, &upload, slicing).send(circuit, key.clone(), &batch).await
             };
             match send.await {
-                Err(e) if e.code() == Some(ErrorCode::NotFound) && openings < MAX_OPENINGS => {}
+                Err(gone) if gone.code() == Some(ErrorCode::NotFound) => {
+                    if let Some(more) = u32::checked_sub(openings, QUICK_OPENINGS) {
+                        let pause = (more + 1) * OPENING_PAUSE;
+                        let busy = ApiError::new(ErrorCode::QueueFull, gone.to_string());
+                        backoff.after(busy.retry_after(pause.as_millis() as u64).into()).await?;
+                    }
+                }
                 sent => return sent.or_else(|error| batch.check_unchanged().and(Err(error))),
             }
         }

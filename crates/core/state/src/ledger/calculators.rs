@@ -28,7 +28,8 @@ impl Ledger {
 
     /// Names the folder for a calculator that is about to be stored. A tenant has one at a time.
     pub fn begin_calculator(&mut self, tenant: &str, bytes: u64) -> Result<Id, ApiError> {
-        self.check_storage(tenant, "this calculator", 2 * bytes, ErrorCode::Forbidden)?;
+        let code = self.code_without_room(tenant, 2 * bytes);
+        self.check_storage(tenant, "this calculator", 2 * bytes, code)?;
         let id = self.fresh_id();
         self.count_blob(tenant, id, 2 * bytes, 2 * bytes, 0)?;
         self.tenant(tenant).arriving_calculator = Some(id);

@@ -11,7 +11,7 @@ use crate::{
     proofs::Proved,
     records::{Calculated, Cause, Effort, FailureRecord, JobRecord, Stage, Stored, key, put},
     spec::RunSpec,
-    time::MILLISECOND,
+    time::{MILLISECOND, SECOND},
 };
 
 impl Ledger {
@@ -49,13 +49,29 @@ impl Ledger {
 
     /// Starts a new run of a failed job, on the witness that it has.
     pub fn retry(&mut self, tenant: &str, batch: u64, prior: &Prior) -> Result<(), ApiError> {
-        let job = self.unarchived(tenant, batch)?.clone();
+        self.retry_within(tenant, batch, None, prior)
+    }
+
+    /// The same, with any `deadline_s` in place of the job's own.
+    pub fn retry_within(
+        &mut self,
+        tenant: &str,
+        batch: u64,
+        deadline_s: Option<u64>,
+        prior: &Prior,
+    ) -> Result<(), ApiError> {
+        let mut job = self.unarchived(tenant, batch)?.clone();
+        job.allowance =
+            deadline_s.map_or(job.allowance, |it| it.min(self.limits.deadline) * SECOND);
         let statement = match (&job.stage, job.statement) {
             (Stage::Live { .. } | Stage::Proved(_) | Stage::Spanned(_), _) => return Ok(()),
             (Stage::Failed(_), Some(statement)) => statement,
             _ => return Err(conflict(batch, "is skipped, which is final")),
         };
-        if let Some(proof) = self.earlier_proof(tenant, statement, prior)? {
+        // Wrong inputs have not given their job's statement.
+        if !matches!(&job.stage, Stage::Failed(it) if it.cause == Cause::CalculatorFailed)
+            && let Some(proof) = self.earlier_proof(tenant, statement, prior)?
+        {
             self.adopt(tenant, batch, job, proof);
             return Ok(());
         }

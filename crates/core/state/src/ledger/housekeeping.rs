@@ -91,11 +91,14 @@ impl Ledger {
         tenant: &str,
         batch: u64,
         statement: Statement,
+        super::Terms { is_unseen, .. }: super::Terms,
     ) -> Result<Id, ApiError> {
         let allowance = self.unarchived(tenant, batch)?.allowance;
         self.make_room(tenant, batch, statement)?;
-        let (id, record) =
-            (self.fresh_id(), UploadRecord { tenant: tenant.into(), batch, statement, allowance });
+        let (id, record) = (
+            self.fresh_id(),
+            UploadRecord { tenant: tenant.into(), batch, statement, allowance, is_unseen },
+        );
         self.commit(vec![put(key::upload(id), &record)]);
         self.uploads.insert(id, OpenUpload::new(self.now, record));
         Ok(id)

@@ -14,7 +14,7 @@ use shardproof_writes::Write;
 
 use super::{Event, Ledger, submission::OpenUpload, tenant::conflict};
 use crate::{
-    records::{Cause, JobRecord, KeptRecord, Stage, Statement, put},
+    records::{Cause, JobRecord, KeptRecord, Stage, Statement, UploadRecord, put},
     time::{SECOND, Time},
 };
 
@@ -79,14 +79,19 @@ impl Ledger {
             return u64::MAX;
         }
         let tenant = &self.tenants[name];
-        let is_sent =
-            |it: &&OpenUpload| it.record.tenant == name && self.now < it.touched + GAP_PATIENCE;
-        let sent =
-            BTreeSet::from_iter(self.uploads.values().filter(is_sent).map(|it| it.record.batch));
+        let sent = BTreeSet::from_iter(self.arriving(name).map(|it| it.batch));
         let has_failed = |job: &JobRecord| matches!(job.stage, Stage::Failed(_));
         let is_gap =
             |batch: &u64| tenant.jobs.get(batch).is_none_or(has_failed) && !sent.contains(batch);
         (tenant.next_batch..).find(is_gap).expect("a tenant's batches end")
+    }
+
+    /// The tenant's uploads that have moved lately.
+    pub(super) fn arriving(&self, name: &str) -> impl Iterator<Item = &UploadRecord> {
+        let is_sent = move |it: &&OpenUpload| {
+            it.record.tenant == name && self.now < it.touched + GAP_PATIENCE
+        };
+        self.uploads.values().filter(is_sent).map(|it| &it.record)
     }
 
     /// For a job whose own run has just proved it. The write belongs in the same commit.

@@ -41,7 +41,7 @@ pub use self::{
     retiring::{KeysInUse, Retired},
     revocations::{Revoked, is_revoked},
     spans::Unread,
-    submission::{FinishedUpload, Prior, UploadInfo, moved_on},
+    submission::{FinishedUpload, Prior, Terms, UploadInfo, moved_on},
     views::status_of,
 };
 use self::{circuits::Known, litter::Litter, submission::OpenUpload, tenant::Tenant};

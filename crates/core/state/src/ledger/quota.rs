@@ -99,7 +99,27 @@ impl Ledger {
         }
         let counted = own.and_then(|own| own.retired.get(&circuit)).copied().unwrap_or(0);
         let more = size.stored.saturating_sub(counted);
-        self.check_storage(tenant, "this circuit's keys", more, ErrorCode::Forbidden)
+        self.check_storage(
+            tenant,
+            "this circuit's keys",
+            more,
+            self.code_without_room(tenant, more),
+        )
+    }
+
+    /// For keys or a calculator.
+    pub(super) fn code_without_room(&self, tenant: &str, bytes: u64) -> ErrorCode {
+        if self.will_have_room(tenant, bytes) { ErrorCode::QueueFull } else { ErrorCode::Forbidden }
+    }
+
+    /// Whether so many bytes will fit once the spans, the live jobs and those that are arriving are proved.
+    fn will_have_room(&self, name: &str, bytes: u64) -> bool {
+        let live = self.tenants.get(name).into_iter().flat_map(|it| it.live());
+        let passing = live.filter_map(|(.., job)| job.statement);
+        let passing = passing.chain(self.arriving(name).map(|it| it.statement));
+        let witnesses: u64 = passing.map(|it| self.room_for(name, it)).sum();
+        let freed = witnesses + 2 * self.kept_bytes(name);
+        self.stored_bytes(name).saturating_sub(freed) + bytes <= self.quota()
     }
 
     /// Keeps room for keys that are about to be stored, so that nothing takes it meanwhile. If they
@@ -196,19 +216,18 @@ impl Ledger {
             .retry_after((wait / 1000).clamp(200, 30_000)))
     }
 
-    /// How many batches lie between the tenant's first that has not begun, and this one. It is zero
+    /// How many of the tenant's batches before this one have not begun. It is zero
     /// for one that is answered at once: it has a job or an upload, or the queue has no room for it.
     pub fn unbegun_before(&self, name: &str, batch: u64) -> u64 {
         let Some(tenant) = self.tenants.get(name) else { return 0 };
         let has_begun = |job: &JobRecord| job.run().is_none_or(|run| self.admitted.contains(&run));
-        let first =
-            (tenant.next_batch..batch).find(|it| !tenant.jobs.get(it).is_some_and(has_begun));
-        let must_wait = |_: &u64| {
-            !tenant.jobs.contains_key(&batch)
-                && self.check_window(name, batch).and(self.check_queue(name, batch)).is_ok()
-                && self.uploads_of(name).iter().all(|(_, upload)| upload.batch != batch)
-        };
-        first.filter(must_wait).map_or(0, |first| batch - first)
+        let must_wait = batch > tenant.next_batch
+            && !tenant.jobs.contains_key(&batch)
+            && self.check_window(name, batch).and(self.check_queue(name, batch)).is_ok()
+            && self.uploads_of(name).iter().all(|(_, upload)| upload.batch != batch);
+        let unbegun =
+            (tenant.next_batch..batch).filter(|it| !tenant.jobs.get(it).is_some_and(has_begun));
+        if must_wait { unbegun.count() as u64 } else { 0 }
     }
 
     /// Whether one more batch would be let in, if nothing made way for it.
@@ -233,11 +252,10 @@ impl Ledger {
     ) -> Result<(), ApiError> {
         self.check_queue(tenant, batch)?;
         let bytes = self.room_for(tenant, statement);
-        // Live jobs, leftovers and spans will make room by themselves.
+        // Live jobs and leftovers will make room by themselves.
         let is_busy = self.tenants[tenant].live().next().is_some()
             || self.leftovers(tenant).any(|id| self.uploads[&id].is_promised)
-            || self.kept_bytes(tenant) > 0
-                && self.stored_bytes(tenant) - self.span_bytes(tenant) + bytes <= self.quota();
+            || self.will_have_room(tenant, bytes);
         let code = if is_busy { ErrorCode::QueueFull } else { ErrorCode::Forbidden };
         let check = |ledger: &Self| {
             ledger.check_storage(tenant, "this witness", bytes, code)?;

@@ -191,9 +191,13 @@ impl Ledger {
         }
     }
 
-    /// Finishes the step in which the last leader stopped. Nobody could resume its copies.
+    /// Finishes the step in which the last leader stopped. Nobody could resume its copies, or any other
+    /// upload that it had opened for itself.
     pub(super) fn recover_spans(&mut self) {
-        let copies = self.uploads.iter().filter(|(_, it)| is_spans(&it.record.tenant));
+        let copies = self
+            .uploads
+            .iter()
+            .filter(|(_, it)| it.record.is_unseen || is_spans(&it.record.tenant));
         Vec::from_iter(copies.map(|(&id, _)| id)).into_iter().for_each(|id| self.abandon(id));
         self.settle_spans();
     }

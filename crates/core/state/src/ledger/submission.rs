@@ -58,6 +58,30 @@ pub struct UploadInfo {
     pub key: Arc<CutKey>,
 }
 
+/// How a call opens an upload.
+#[derive(Clone, Copy, Default)]
+pub struct Terms {
+    /// The job fails if it is not proved this long after it is acknowledged.
+    pub deadline_s: Option<u64>,
+    /// Whether it has inputs that are not known to give the statement. It then takes no proof yet.
+    pub is_uncalculated: bool,
+    /// As in an [`UploadRecord`].
+    pub is_unseen: bool,
+}
+
+impl Terms {
+    /// For a call that fills the upload itself.
+    pub fn unseen(deadline_s: Option<u64>) -> Self {
+        Self { is_unseen: true, ..deadline_s.into() }
+    }
+}
+
+impl From<Option<u64>> for Terms {
+    fn from(deadline_s: Option<u64>) -> Self {
+        Self { deadline_s, ..Self::default() }
+    }
+}
+
 /// What the stores said of a call's batch and statement, before the call. Other calls may have
 /// come between, so the ledger checks each part against its own records before it acts on it.
 #[derive(Clone, Debug, Default)]
@@ -126,18 +150,19 @@ impl Ledger {
         batch: u64,
         statement: Statement,
         public: Vec<Fr>,
-        deadline_s: Option<u64>,
+        terms: impl Into<Terms>,
         prior: &Prior,
     ) -> Result<Option<Id>, ApiError> {
+        let Terms { deadline_s, is_uncalculated, is_unseen } = terms.into();
         check_shape(&*self.circuit(tenant, statement.circuit)?, statement.witnesses, public.len())?;
         self.check_plan(tenant, batch, statement)?;
         let allowance = deadline_s.unwrap_or(u64::MAX).min(self.limits.deadline) * SECOND;
-        let record = UploadRecord { tenant: tenant.into(), batch, statement, allowance };
+        let record = UploadRecord { tenant: tenant.into(), batch, statement, allowance, is_unseen };
         // This may be a try from before the cancel that arrives late. Nobody submits its upload then.
         let is_cancelled =
             |job: &JobRecord| matches!(&job.stage, Stage::Failed(f) if f.cause == Cause::Cancelled);
         if !self.unarchived(tenant, batch).is_ok_and(is_cancelled)
-            && self.needs_no_witness(&record, prior)?
+            && self.needs_no_witness(&record, prior, !is_uncalculated)?
         {
             return Ok(None);
         }
@@ -147,7 +172,11 @@ impl Ledger {
         let id = self.fresh_id();
         let spec = self.spec(JobName { tenant: tenant.into(), batch, run: id }, statement, id)?;
         self.commit(vec![put(key::upload(id), &record)]);
-        if !self.has_twin(tenant, batch, statement) && !self.gets_no_run_yet(tenant, batch) {
+        let will_take_proof = is_uncalculated && prior.proof.is_some();
+        if !will_take_proof
+            && !self.has_twin(tenant, batch, statement)
+            && !self.gets_no_run_yet(tenant, batch)
+        {
             self.events.push_back(Event::Opened(spec, public));
         }
         self.uploads.insert(
@@ -227,7 +256,8 @@ impl Ledger {
         if witness.is_ok() {
             self.count_as_complete(tenant, id);
         }
-        let is_known = self.needs_no_witness(&upload, prior).inspect_err(|refusal| {
+        let is_stated = !witness.as_ref().is_err_and(|it| it.cause == Cause::CalculatorFailed);
+        let is_known = self.needs_no_witness(&upload, prior, is_stated).inspect_err(|refusal| {
             // It can never become a job, and its tenant has no other way to end it.
             if refusal.code == ErrorCode::Conflict && self.tenant(tenant).is_final(batch) {
                 self.abandon(id);
@@ -287,9 +317,15 @@ impl Ledger {
         Ok(batch)
     }
 
-    /// Answers a submission from what is already known, if that is enough.
-    fn needs_no_witness(&mut self, upload: &UploadRecord, prior: &Prior) -> Result<bool, ApiError> {
-        let UploadRecord { ref tenant, batch, statement, allowance } = *upload;
+    /// Answers a submission from what is already known, if that is enough. Inputs take another
+    /// batch's proof only once they have given its statement.
+    fn needs_no_witness(
+        &mut self,
+        upload: &UploadRecord,
+        prior: &Prior,
+        may_adopt: bool,
+    ) -> Result<bool, ApiError> {
+        let UploadRecord { ref tenant, batch, statement, allowance, .. } = *upload;
         self.check_window(tenant, batch)?;
         let known = match batch < self.floor(tenant) {
             true => Some(prior.job.as_ref().ok_or_else(moved_on)?),
@@ -301,6 +337,7 @@ impl Ledger {
             Some((Stage::Live { .. } | Stage::Proved(_) | Stage::Spanned(_), false)) => {
                 Err(conflict(batch, "belongs to another statement"))
             }
+            Some((Stage::Failed(_), _)) | None if !may_adopt => Ok(false),
             Some((Stage::Failed(_), _)) | None => {
                 let proof = self.earlier_proof(tenant, statement, prior)?;
                 let job = JobRecord::blank(Some(statement), self.now, allowance);

@@ -64,6 +64,15 @@ pub(super) fn routes() -> Router<Api> {
 /// As [`Tokens::shares`] gives them.
 pub(super) type Shares = BTreeMap<String, (f64, Option<Duration>)>;
 
+/// Parses a tenants file. An error names its line, but does not quote it, since it may hold a token.
+pub fn read_tokens(text: &str) -> anyhow::Result<Tokens> {
+    toml::from_str(text).map_err(|error| {
+        let before = error.span().and_then(|span| text.get(..span.start));
+        let line = before.map(|it| format!("line {}: ", 1 + it.matches('\n').count()));
+        anyhow::anyhow!("{}{}", line.unwrap_or_default(), error.message())
+    })
+}
+
 impl Holders {
     /// Reads the tenants file, and again whenever it changes.
     pub fn read(path: &Path) -> anyhow::Result<Self> {
@@ -73,9 +82,7 @@ impl Holders {
     }
 
     fn parse(text: &str) -> anyhow::Result<Listed> {
-        // Only the message: the parser's full error quotes the line, which may hold a token.
-        let listed: Tokens =
-            toml::from_str(text).map_err(|e| anyhow::anyhow!("{}", e.message()))?;
+        let listed = read_tokens(text)?;
         let tokens = listed.clone().hashed().map_err(anyhow::Error::msg)?;
         if tokens != listed {
             tracing::warn!("the tenants file holds tokens in the clear, where hashes would do");

@@ -199,17 +199,25 @@ async fn cancel(
     Ok(Json(api.node.leader()?.cancel(&tenant, batch, seen(&headers)?).await?))
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct Again {
+    /// The job fails if it is not proved this long after the call. By default it has as long as before.
+    deadline_s: Option<u64>,
+}
+
 /// Start a new run of a failed batch, with the witness that it has
 #[utoipa::path(post, path = "/v1/batches/{batch}/retry", tag = "jobs",
-    params(("batch" = u64, Path)),
+    params(("batch" = u64, Path), Again),
     responses((status = OK, body = JobStatus, description = "Started")))]
 async fn retry(
     State(api): State<Api>,
     Tenant(tenant): Tenant,
     Path(batch): Path<u64>,
+    Query(Again { deadline_s }): Query<Again>,
     headers: HeaderMap,
 ) -> Answer<Json<JobStatus>> {
-    Ok(Json(api.node.leader()?.retry(&tenant, batch, seen(&headers)?).await?))
+    Ok(Json(api.node.leader()?.retry_within(&tenant, batch, seen(&headers)?, deadline_s).await?))
 }
 
 /// Give a batch up for good, so that later ones can be published

@@ -14,7 +14,7 @@ use utoipa::IntoParams;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 use super::error::{Answer, refuse};
-use super::{Api, auth::Tenant, body::Binary, poll::Wait};
+use super::{Api, auth::Tenant, body::Binary, poll::Wait, seen::Moment};
 use crate::intake::{Incoming, Wishes, choose_cut, store_error};
 
 pub fn routes() -> OpenApiRouter<Api> {
@@ -141,8 +141,10 @@ async fn retire(
     State(api): State<Api>,
     Tenant(tenant): Tenant,
     Path(circuit): Path<Digest>,
+    Moment(seen): Moment,
 ) -> Answer<Json<Vec<CircuitInfo>>> {
     let leader = api.node.leader()?;
+    api.intake.allowances.of(&tenant).turnstile.pass(&leader, circuit.into(), seen.as_deref())?;
     leader.retire(&tenant, circuit).await?;
     Ok(Json(api.intake.registrar.list(&leader, &tenant).await?))
 }

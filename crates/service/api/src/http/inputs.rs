@@ -10,7 +10,7 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 
 use super::body::{Binary, JsonBody, JsonText};
 use super::pacing::PacedTenant;
-use super::{Api, auth::Tenant, error::Answer, uploads::Batch};
+use super::{Api, auth::Tenant, error::Answer, seen::Moment, uploads::Batch};
 use crate::intake::Incoming;
 
 pub fn routes() -> OpenApiRouter<Api> {
@@ -33,9 +33,10 @@ async fn set_calculator(
     State(api): State<Api>,
     Tenant(tenant): Tenant,
     Path(circuit): Path<Digest>,
+    Moment(seen): Moment,
     file: Incoming,
 ) -> Answer<Json<CalculatorInfo>> {
-    Ok(Json(api.intake.set_calculator(&tenant, circuit, file).await?))
+    Ok(Json(api.intake.set_calculator(&tenant, circuit, file, seen.as_deref()).await?))
 }
 
 /// See which calculator a circuit has

@@ -25,6 +25,7 @@ mod parameters;
 mod poll;
 mod pools;
 mod routing;
+mod seen;
 mod spans;
 mod uploads;
 mod version;
@@ -40,7 +41,7 @@ use tokio::task::JoinSet;
 
 use crate::intake::Intake;
 pub use crate::intake::IntakeConfig;
-pub use auth::Holders;
+pub use auth::{Holders, read_tokens};
 use forward::Forwarder;
 pub use pools::Pools;
 use routing::Front;
@@ -174,6 +175,7 @@ fn router(api: Api) -> Router {
         .chain([
             inputs::routes,
             spans::routes,
+            seen::routes,
             fleet::routes,
             feeds::routes,
             cells::routes,

@@ -5,7 +5,7 @@ use axum::extract::{Path, State};
 use shardproof_protocol::api::{SpanRange, SpanSettings, Spanning};
 use utoipa_axum::{router::OpenApiRouter, routes};
 
-use super::{Api, auth::Tenant, body::JsonBody, error::Answer};
+use super::{Api, auth::Tenant, body::JsonBody, error::Answer, seen::Moment};
 
 pub fn routes() -> OpenApiRouter<Api> {
     OpenApiRouter::new().routes(routes!(get_spans, set_spans)).routes(routes!(submit_span))
@@ -26,9 +26,12 @@ async fn get_spans(State(api): State<Api>, Tenant(tenant): Tenant) -> Answer<Jso
 async fn set_spans(
     State(api): State<Api>,
     Tenant(tenant): Tenant,
+    Moment(seen): Moment,
     JsonBody(settings, _memory): JsonBody<SpanSettings>,
 ) -> Answer<Json<Spanning>> {
-    Ok(Json(api.node.leader()?.set_spans(&tenant, settings).await?))
+    let leader = api.node.leader()?;
+    api.intake.allowances.of(&tenant).turnstile.pass(&leader, settings.into(), seen.as_deref())?;
+    Ok(Json(leader.set_spans(&tenant, settings).await?))
 }
 
 /// Have consecutive batches proved as one span

@@ -1,5 +1,7 @@
 //! How much of the coordinator one tenant's calls may take. Most of those beyond that wait.
 
+mod turnstile;
+
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
 
@@ -8,6 +10,7 @@ use shardproof_protocol::api::{ApiError, ErrorCode};
 use shardproof_slicing::Slicer;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use self::turnstile::Turnstile;
 use super::order::Line;
 
 const MEMORY_BYTES: u64 = 128 << 20;
@@ -57,10 +60,13 @@ pub struct Allowance {
     pub(super) packs: Memory,
     /// For slices made here. With `transfers`, slow bodies would keep them on the slicer's threads.
     pub(super) storing: Memory,
+    /// For parsed inputs, while they are calculated. With `transfers`, a repeated call would wait for them.
+    pub(super) inputs: Memory,
     /// For answers in JSON.
     answers: Memory,
     reads: Arc<Semaphore>,
     pub(super) slicer: Slicer,
+    pub(crate) turnstile: Arc<Turnstile>,
     pub(super) line: Arc<Line>,
     /// Held while a calculator is received and stored, which is whole in memory.
     pub(super) calculator: Arc<tokio::sync::Mutex<()>>,
@@ -114,15 +120,17 @@ impl Allowances {
 
     pub fn of(&self, tenant: &str) -> Allowance {
         let new = || {
-            let (transfers, packs, storing, answers, line, calculator) = Default::default();
+            let (transfers, packs, storing, inputs, answers, line, calculator) = Default::default();
             let (reads, slicer) = (Semaphore::new(LARGE_READS), self.slicer.share(CARRIED_BYTES));
             Allowance {
                 transfers,
                 packs,
                 storing,
+                inputs,
                 answers,
                 reads: reads.into(),
                 slicer,
+                turnstile: Arc::default(),
                 line,
                 calculator,
             }

@@ -133,6 +133,12 @@ impl Calculators {
         Err(ApiError::new(ErrorCode::TooLarge, message))
     }
 
+    /// How many of so many witnesses a tenant's memory holds at once. It is at least one.
+    pub fn most_at_once(&self, calculator: &Caged, count: usize) -> usize {
+        let bytes = |count: usize| calculator.calculating_bytes(count, self.threads.min(count));
+        (1..=count).rfind(|&it| bytes(it) <= u64::from(self.share_mib) << 20).unwrap_or(1)
+    }
+
     pub async fn calculate(
         &self,
         tenant: &str,

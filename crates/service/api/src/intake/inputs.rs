@@ -8,7 +8,10 @@ use futures::{StreamExt, future::ready, stream};
 use shardproof_calculator::{Error, Input, MAX_BYTES};
 use shardproof_circuit::{Digest, Witness};
 use shardproof_coordinator::records::{CalculatorRecord, Statement};
-use shardproof_coordinator::{Leader, Opened, ledger::UploadInfo};
+use shardproof_coordinator::{
+    Leader, Opened,
+    ledger::{Terms, UploadInfo},
+};
 use shardproof_protocol::api::{ApiError, CalculatorInfo, CircuitInfo, JobStatus, SlicedWitness};
 use shardproof_prover::CutKey;
 use shardproof_slicing::{Stop, blocking};
@@ -21,6 +24,9 @@ use super::submission::uncalculated;
 use super::unstated::Unstated;
 use super::upload::Upload;
 use super::{Incoming, Intake, bad_request, discard};
+
+/// Of its inputs that a calculation holds: the call's own, the calculator's and the lots'.
+const COPIES: u64 = 3;
 
 /// All that tells one call from another.
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -43,6 +49,7 @@ impl Intake {
         tenant: &str,
         circuit: Digest,
         mut file: Incoming,
+        seen: Option<&str>,
     ) -> Result<CalculatorInfo, ApiError> {
         let leader = self.node.leader()?;
         let key = leader.circuit(tenant, circuit).await?;
@@ -52,10 +59,11 @@ impl Intake {
         let (digest, wasm) = blocking(|| (Digest::of(&wasm), wasm)).await;
         let calculator = self.calculators.compiled(tenant, digest, ready(Ok(wasm.clone()))).await?;
         calculator.check_len(key.witness_len).map_err(refusal)?;
+        self.allowances.of(tenant).turnstile.pass(&leader, circuit.into(), seen)?;
         Ok(leader.set_calculator(tenant, circuit, digest, wasm).await?.into())
     }
 
-    /// A whole batch from one body of JSON, whose share of memory is `held` until the work ends.
+    /// A whole batch from one body of JSON, whose share of memory is `held` until its inputs have their own.
     /// With its `public` inputs, workers calculate it.
     pub async fn submit_inputs(
         self: &Arc<Self>,
@@ -71,6 +79,8 @@ impl Intake {
             leader.circuit(&tenant, circuit),
             leader.calculator(&tenant, circuit)
         )?;
+        let stated = public.as_ref().map_or(0, |it| it.len() * size_of::<Fr>());
+        let bytes = COPIES * (json.len() + stated) as u64;
         let parse =
             move || Input::parse(&json).map(|all| (Input::digest(record.digest, &all), all));
         let (digest, inputs) = blocking(parse).await.map_err(refusal)?;
@@ -84,7 +94,8 @@ impl Intake {
         let call = Call { epoch: leader.epoch, tenant, batch, circuit, deadline_s, digest, public };
         let (intake, name) = (self.clone(), call.clone());
         let work = async move {
-            let _held = held;
+            let _memory = intake.allowances.of(&call.tenant).inputs.take(bytes).await;
+            drop(held);
             intake.calculate(leader, call, key, record, inputs).await
         };
         self.errands.run(name, work).await
@@ -132,7 +143,7 @@ impl Intake {
     async fn through_upload<F: Future<Output = Result<SlicedWitness, ApiError>>>(
         &self,
         leader: Leader,
-        &Call { ref tenant, batch, circuit, deadline_s, .. }: &Call,
+        &Call { ref tenant, batch, circuit, deadline_s, public: ref stated, .. }: &Call,
         key: Arc<CutKey>,
         witnesses: u16,
         public: Vec<Fr>,
@@ -140,7 +151,8 @@ impl Intake {
     ) -> Result<JobStatus, ApiError> {
         let statement = Statement::new(circuit, witnesses, &public);
         let info = UploadInfo { batch, statement, key };
-        let id = match self.open_under(&leader, tenant, &info, public.clone(), deadline_s).await? {
+        let terms = Terms { is_uncalculated: stated.is_some(), ..Terms::unseen(deadline_s) };
+        let id = match self.open_under(&leader, tenant, &info, public.clone(), terms).await? {
             Opened::Job(job) => return Ok(*job),
             Opened::Upload(id) => id,
         };

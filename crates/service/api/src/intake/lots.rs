@@ -8,7 +8,7 @@ use std::{ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use shardproof_calculator::{Error, Input};
+use shardproof_calculator::{Caged, Error, Input};
 use shardproof_circuit::Digest;
 use shardproof_coordinator::records::CalculatorRecord;
 use shardproof_coordinator::{Tab, keys};
@@ -167,9 +167,30 @@ impl Stated<'_> {
     /// the calculator gave any.
     async fn calculate_here(
         &self,
+        numbers: &[u16],
+    ) -> Result<(Option<Duration>, Outcome), ApiError> {
+        let (Self { upload, calculators, record, .. }, mut last) = (*self, (None, Ok(())));
+        if numbers.is_empty() {
+            return Ok(last);
+        }
+        let file = upload.leader.calculator_file(record);
+        let calculator = calculators.compiled(&upload.tenant, record.digest, file).await?;
+        for group in numbers.chunks(calculators.most_at_once(&calculator, numbers.len())) {
+            last = self.calculate_group(&calculator, group).await?;
+            if last.1.is_err() {
+                break;
+            }
+        }
+        Ok(last)
+    }
+
+    /// The same for witnesses that are all in memory at once.
+    async fn calculate_group(
+        &self,
+        calculator: &Caged,
         mut numbers: &[u16],
     ) -> Result<(Option<Duration>, Outcome), ApiError> {
-        let (Self { upload, calculators, record, digest, .. }, mut outcome) = (*self, Ok(()));
+        let (Self { upload, calculators, digest, .. }, mut outcome) = (*self, Ok(()));
         let bad = |witness, reason| {
             Err(SlicedWitness::Bad { digest, witness, flaw: Flaw::Uncalculated { reason } })
         };
@@ -178,10 +199,8 @@ impl Stated<'_> {
             if numbers.is_empty() {
                 return Ok((None, outcome));
             }
-            let file = upload.leader.calculator_file(record);
-            let calculator = calculators.compiled(&upload.tenant, record.digest, file).await?;
             let inputs = numbers.iter().map(|&it| self.inputs[usize::from(it)].clone()).collect();
-            match calculators.calculate(&upload.tenant, calculator, inputs).await? {
+            match calculators.calculate(&upload.tenant, calculator.clone(), inputs).await? {
                 Err(Error::Failed { input, reason }) => {
                     (outcome, numbers) = (bad(numbers[input], reason), &numbers[..input]);
                 }

@@ -7,7 +7,11 @@ use std::{future::ready, ops::Range, sync::Arc};
 
 use futures::{FutureExt, StreamExt, stream};
 use shardproof_circuit::{Digest, Witness};
-use shardproof_coordinator::{Opened, ledger::UploadInfo, records::Statement};
+use shardproof_coordinator::{
+    Opened,
+    ledger::{Terms, UploadInfo},
+    records::Statement,
+};
 use shardproof_protocol::api::{
     ApiError, ErrorCode, Flaw, JobStatus, NewUpload, SlicedWitness, Submission,
 };
@@ -156,7 +160,8 @@ impl Intake {
         let head = body.take(head_bytes(&key) as usize).await?;
         let public = public_in(&key, head.clone())?;
         body.put_back(head);
-        let new = NewUpload { batch, circuit, witnesses: 1, public, deadline_s };
+        let new =
+            NewUpload { batch, circuit, witnesses: 1, public, deadline_s, uncalculated: false };
         if let Some(unstated) = Unstated::if_unreduced(&new, &key) {
             check_whole(&key, body).await?;
             return self.fail_unstated(&leader, tenant, key, unstated).await;
@@ -164,20 +169,24 @@ impl Intake {
         let public = parse_public(&new.public).map_err(bad_request)?;
         let statement = Statement::new(circuit, 1, &public);
         let info = UploadInfo { batch, statement, key };
-        let id = match self.open_under(&leader, tenant, &info, public, deadline_s).await? {
-            Opened::Job(job) => return Ok(*job),
-            Opened::Upload(id) => id,
-        };
+        let id =
+            match self.open_under(&leader, tenant, &info, public, Terms::unseen(deadline_s)).await?
+            {
+                Opened::Job(job) => return Ok(*job),
+                Opened::Upload(id) => id,
+            };
         let upload = self.track(leader, tenant, id, info);
         // Nobody has been told the id, so nobody could resume: however this call ends, so does it.
         self.forget(id);
-        let appended = self.take_more(&upload, 0, body).await;
-        let expected = all_bytes(&upload);
+        let work = async {
+            match self.take_more(&upload, 0, body).await? {
+                Submission::Job(job) => Ok(job),
+                Submission::Upload(status) => Err(cut_off(status.offset, all_bytes(&upload))),
+            }
+        };
+        let job = super::unseen::attend(&upload, work).await;
         discard(&self.node, upload);
-        match appended.map_err(pushed_out)? {
-            Submission::Job(job) => Ok(job),
-            Submission::Upload(status) => Err(cut_off(status.offset, expected)),
-        }
+        job.map_err(pushed_out)
     }
 
     /// Takes more of the file, and submits the job if that was the last of it.
@@ -203,7 +212,11 @@ impl Intake {
             return Ok(Submission::Upload(upload.status()));
         }
         // A longer file is no witness for the circuit, as a client that slices would find too.
-        body.limit_as(all_bytes(upload) - offset, "the rest of this batch", ErrorCode::BadRequest)?;
+        body.limit_as(
+            all_bytes(upload) - offset,
+            "the rest of a batch of this circuit's witnesses",
+            ErrorCode::BadRequest,
+        )?;
         let file = match self.file_of(upload, Kind::Witness) {
             Err(full) if full.code == ErrorCode::QueueFull && is_first(upload).await? => {
                 self.file_of(upload, Kind::FirstWitness)?

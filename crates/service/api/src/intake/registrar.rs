@@ -36,6 +36,10 @@ const FAILURES_KEPT: usize = 16;
 /// A call can fail just before its term is seen to end.
 const ENDING: Duration = Duration::from_millis(200);
 
+/// Between two tries of a registration that waits for room. Each may convert its file.
+const FIRST_PAUSE: Duration = Duration::from_secs(1);
+const LONGEST_PAUSE: Duration = Duration::from_secs(30);
+
 type Standing = Result<Registration, ApiError>;
 
 pub struct Registrar {
@@ -224,6 +228,7 @@ impl Registrar {
     ) -> Result<Option<shardproof_store::Error>, ApiError> {
         let turns = self.turns(tenant);
         let _turn = turns.checking.lock().await;
+        leader.claim_keys(tenant, key.chunks.iter().map(|it| keys::key(it.shard)).collect()).await;
         match check.run(&leader.shop, &self.checking, key).await {
             Err(error) if !error.needs_mending() => Err(store_error(error)),
             checked => Ok(checked.err()),
@@ -270,6 +275,7 @@ impl Registrar {
         order: &Order,
         spool: &Arc<Spool>,
     ) -> Option<Result<(), ApiError>> {
+        let mut pause = FIRST_PAUSE;
         loop {
             let leader = self.node.leader().ok()?;
             let Err(error) = self.add(order, spool).await else { return Some(Ok(())) };
@@ -277,7 +283,15 @@ impl Registrar {
                 // The file may have been sound when it came.
                 return Some(spool.check().await.and(Err(error)));
             }
-            if !error.code.is_transient()
+            if error.code == ErrorCode::QueueFull {
+                tracing::info!(order.tenant, %error, "a registration waits for room");
+                if let Err(revoked) =
+                    keygen::unless(&order.revoked, tokio::time::sleep(pause)).await
+                {
+                    return Some(Err(revoked));
+                }
+                pause = LONGEST_PAUSE.min(2 * pause);
+            } else if !error.code.is_transient()
                 || tokio::time::timeout(ENDING, leader.ended()).await.is_err()
             {
                 return Some(Err(error));
@@ -314,7 +328,7 @@ impl Registrar {
         blocking(|| Circuit::check_kind(path)).await.map_err(refusal)?;
         let turns = self.turns(tenant);
         let _turn = keygen::unless(&order.revoked, turns.registering.lock()).await?;
-        let (_keys, mut making) = (leader.hold_keys().await, None);
+        let (_keys, mut making) = (leader.hold_keys(tenant, order.id).await, None);
         let check = self.checks.ask(order.id);
         let (id, key) = match leader.known_circuit(tenant, order.id).await? {
             (_, Some(key)) if self.loss(&leader, tenant, &check, &key).await?.is_none() => {
@@ -434,10 +448,11 @@ impl Registrar {
             let put = |blob: &str, bytes: &[u8]| {
                 let (blobs, bytes) =
                     (registrar.node.blobs().clone(), Bytes::copy_from_slice(bytes));
-                registrar.node.leader().map_err(io::Error::other)?;
-                let blob = blob.to_owned();
+                let leader = registrar.node.leader().map_err(io::Error::other)?;
+                let (blob, tenant) = (blob.to_owned(), order.tenant.clone());
                 // In a task, or a thread that the store starts would inherit this one's low priority.
                 let stored = runtime.spawn(async move {
+                    leader.claim_keys(&tenant, vec![blob.clone()]).await;
                     match earlier {
                         Some(_) => blobs.ensure(&blob, bytes).await,
                         None => blobs.put(&blob, bytes).await,

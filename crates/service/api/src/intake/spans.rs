@@ -11,7 +11,11 @@ use futures::{StreamExt, TryStreamExt, stream};
 use shardproof_circuit::Digest;
 use shardproof_coordinator::keys::{self, SliceRef, slice_origin};
 use shardproof_coordinator::records::{KeptRecord, Manifest, SpanPlan, Statement};
-use shardproof_coordinator::{Leader, Opened, ledger::UploadInfo, storing::StoredValue};
+use shardproof_coordinator::{
+    Leader, Opened,
+    ledger::{Terms, UploadInfo},
+    storing::StoredValue,
+};
 use shardproof_protocol::Id;
 use shardproof_protocol::api::{
     ApiError, ErrorCode, MAX_SPAN_BATCHES, SliceName, SlicedWitness, SpanRange, spans_of,
@@ -90,7 +94,7 @@ impl Intake {
 
         let (series, info) = (spans_of(tenant), UploadInfo { batch: span, statement, key });
         let Opened::Upload(id) =
-            self.open_under(&leader, &series, &info, public.clone(), None).await?
+            self.open_under(&leader, &series, &info, public.clone(), Terms::unseen(None)).await?
         else {
             return Ok(());
         };

@@ -3,7 +3,7 @@
 use shardproof_coordinator::{
     Leader, Opened, Witness,
     keys::slice_origin,
-    ledger::UploadInfo,
+    ledger::{Terms, UploadInfo},
     records::{Cause, FailureRecord, Statement},
 };
 use shardproof_protocol::Id;
@@ -32,7 +32,8 @@ impl Intake {
         let public = parse_public(&new.public).map_err(bad_request)?;
         let (batch, statement) = (new.batch, Statement::new(new.circuit, new.witnesses, &public));
         let info = UploadInfo { batch, statement, key };
-        let id = match self.open_under(&leader, tenant, &info, public, new.deadline_s).await? {
+        let terms = Terms { is_uncalculated: new.uncalculated, ..new.deadline_s.into() };
+        let id = match self.open_under(&leader, tenant, &info, public, terms).await? {
             Opened::Job(job) => return Ok(Submission::Job(*job)),
             Opened::Upload(id) => id,
         };
@@ -49,10 +50,10 @@ impl Intake {
         tenant: &str,
         &UploadInfo { batch, statement, ref key }: &UploadInfo,
         public: Vec<Fr>,
-        deadline_s: Option<u64>,
+        terms: Terms,
     ) -> Result<Opened, ApiError> {
         let Err(retired) = self.registrar.setups.vouch_for(key).await else {
-            return leader.open(tenant, batch, statement, public, deadline_s).await;
+            return leader.open(tenant, batch, statement, public, terms).await;
         };
         let is_repeated = |job: &JobStatus| {
             job.statement == Some(statement.digest)

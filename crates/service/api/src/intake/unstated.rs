@@ -4,8 +4,11 @@ use std::sync::Arc;
 
 use ark_ff::{BigInt, PrimeField};
 use shardproof_circuit::{Digest, Witness};
-use shardproof_coordinator::records::{FailureRecord, Statement, encode};
-use shardproof_coordinator::{Leader, Opened, ledger::UploadInfo};
+use shardproof_coordinator::records::{Cause, FailureRecord, Statement, encode};
+use shardproof_coordinator::{
+    Leader, Opened,
+    ledger::{Terms, UploadInfo},
+};
 use shardproof_protocol::api::{ApiError, JobStatus, NewUpload};
 use shardproof_prover::CutKey;
 use shardproof_slicing::stand_in_statement;
@@ -30,7 +33,7 @@ pub(super) struct Unstated {
 impl Unstated {
     /// If a public input is a number that a .wtns file can hold, but is not below the modulus.
     pub fn if_unreduced(new: &NewUpload, key: &CutKey) -> Option<Self> {
-        let &NewUpload { batch, circuit, witnesses, ref public, deadline_s } = new;
+        let &NewUpload { batch, circuit, witnesses, ref public, deadline_s, .. } = new;
         let each = key.verifying.public_inputs;
         let is_unreduced = |text: &String| {
             text.len() <= MAX_DIGITS && text.parse().is_ok_and(|it: BigInt<4>| it >= Fr::MODULUS)
@@ -57,7 +60,11 @@ impl Intake {
         let public = stand_in_statement(digest, inputs);
         let info =
             UploadInfo { batch, statement: Statement::new(circuit, witnesses, &public), key };
-        match self.open_under(leader, tenant, &info, public.clone(), deadline_s).await? {
+        let terms = Terms {
+            is_uncalculated: failure.cause == Cause::CalculatorFailed,
+            ..Terms::unseen(deadline_s)
+        };
+        match self.open_under(leader, tenant, &info, public.clone(), terms).await? {
             Opened::Job(job) => Ok(*job),
             Opened::Upload(id) => {
                 let witness = shardproof_coordinator::Witness::Bad { digest, failure };

@@ -124,6 +124,7 @@ async fn every_operation_succeeds_as_documented() {
         service.get("alice", path).await.ok();
     }
     service.get("alice", "/v1/key-making").await.ok();
+    service.get("alice", "/v1/seen").await.ok();
     for part in ["sources/0", "best-chunk-size"] {
         service.get("alice", &format!("{circuit}/{part}")).await.ok();
     }

@@ -1,5 +1,7 @@
 //! Batches whose witnesses workers calculate.
 
+mod leaders_part;
+
 use std::collections::BTreeSet;
 
 use serde_json::{Value, json};

@@ -1,5 +1,7 @@
 //! What is said of an upload stays true, and nothing keeps its tenant's next call out.
 
+mod leftovers;
+
 use serde_json::json;
 use shardproof_client::Slicing;
 use shardproof_lab::cluster::Cut;
@@ -212,6 +214,11 @@ async fn a_granted_url_takes_only_its_pack() {
         reqwest::Client::new().put(url.as_str().unwrap()).body(body).send().await.unwrap().status()
     };
     assert!(put(blob.repeat(2)).await.is_client_error());
+    let mut flipped = blob.clone();
+    *flipped.last_mut().unwrap() ^= 1;
+    assert!(put(flipped).await.is_success());
+    let stored = service.call("alice", &format!("POST {upload}/stored"), named.clone()).await;
+    assert_ne!(stored.status, 200, "a damaged pack is answered for");
     assert!(put(blob).await.is_success());
     assert!(grant(named).await.is_string());
     for others in [slices[..2].to_vec(), vec![slices[1].clone(); 2]] {

@@ -25,12 +25,15 @@ const LONG: u64 = 60;
 
 const PYTHON: &str = r#"
 import json, sys, shardproof
-client = shardproof.Client(timeout=int(sys.argv[2]))
+client = shardproof.Client(timeout=int(sys.argv[2]), patience=1 if "hasty" in sys.argv[1] else 120)
 try:
     if sys.argv[1].endswith(".wtns"):
         client.submit("circuit", 0, sys.argv[1])
     if sys.argv[1] == "register":
         client.register("/dev/null", scheme="pst")
+    if sys.argv[1] == "follow again":
+        next(client.proofs())
+        next(client.proofs(1))
     if sys.argv[1] == "skip":
         client.skip(0)
     if sys.argv[1].startswith("{"):
@@ -43,10 +46,11 @@ except shardproof.NotPublished:
 "#;
 const TYPESCRIPT: &str = r#"
 import { Client, NotPublished, Refused } from "./index.js";
-const client = new Client({ timeoutMs: 1000 * process.argv[2] });
+const client = new Client({ timeoutMs: 1000 * process.argv[2], patienceMs: process.argv[1].includes("hasty") ? 1000 : undefined });
 try {
   if (process.argv[1].endsWith(".wtns")) await client.submit("circuit", 0, [process.argv[1]]);
   if (process.argv[1] === "register") await client.register("/dev/null", { scheme: "pst" });
+  if (process.argv[1] === "follow again") for (const from of [0, 1]) await client.proofs(from).next();
   if (process.argv[1] === "skip") await client.skip(0);
   if (process.argv[1].startsWith("{")) await client.proof(JSON.parse(process.argv[1]));
   if (process.argv[1] === "follow") for await (const _ of client.proofs());
@@ -282,10 +286,39 @@ async fn check_registering(run: impl AsyncFn(Vec<String>, &str, u64) -> String) 
     assert_eq!(run(vec![script.serve().await], "register", LONG).await, "conflict");
     assert!(heard.lock().unwrap()[2].starts_with("POST /v1/circuits"));
 
+    check_going_on(&run).await;
+
     // The leader needs longer for it than the client waits at first.
     let slow =
         Script { delay: Duration::from_secs(3), ..Script::leader(&[refusal(409, "conflict")]) };
     assert_eq!(run(vec![slow.serve().await], "register", SHORT).await, "conflict");
+}
+
+async fn check_going_on(run: impl AsyncFn(Vec<String>, &str, u64) -> String) {
+    let said = async |script: Script, task: &str| run(vec![script.serve().await], task, LONG).await;
+    let (whole, ends) = (ours(200, "whole"), refusal(400, "bad_request"));
+    let unknown = ours(200, r#"{"batch":0,"state":"novel"}"#);
+    assert_eq!(said(Script::leader(&[unknown, ends]), r#"{"batch":0}"#).await, "conflict");
+
+    // The service is restored between two readings of the proofs.
+    let page =
+        |history| ours(200, &format!(r#"{{"proofs":[{{}}],"next":1,"history":"{history}"}}"#));
+    assert_eq!(
+        said(Script::leader(&[page("a"), page("b"), whole.clone()]), "follow again").await,
+        "forked"
+    );
+
+    // A call is lost. The upload then outlasts the patience, and breaks after it has moved.
+    let witness = tempfile::Builder::new().suffix("hasty.wtns").tempfile().unwrap();
+    witness.as_file().write_all_at(b"wtns", 0).and(witness.as_file().set_len(200)).unwrap();
+    let at = |offset| {
+        let upload = json!({ "state": "ready", "public_inputs": 0, "upload": { "id": "a" }, "offset": offset });
+        ours(200, &upload.to_string())
+    };
+    let (lost, job) = (answer(502, "", "<html>"), ours(200, r#"{"job":{"batch":0}}"#));
+    let calls = [at(0), lost.clone(), at(0), at(0), lost, at(9), at(9), job, whole];
+    let slow = Script { delay: Duration::from_millis(400), ..Script::leader(&calls) };
+    assert_eq!(said(slow, witness.path().to_str().unwrap()).await, "whole");
 }
 
 /// The witness is more than the sockets hold, and its end is rewritten once its start has arrived.

@@ -2,8 +2,8 @@
 //!
 //! Bases follow from the setup and the size alone, and all circuits of that size share them. So they stay.
 
-use std::collections::BTreeSet;
-use std::sync::Arc;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -11,7 +11,7 @@ use shardproof_circuit::Digest;
 use shardproof_protocol::api::{ApiError, ErrorCode};
 use shardproof_prover::CutKey;
 use shardproof_store::Sealed;
-use tokio::sync::{Notify, RwLock, RwLockReadGuard};
+use tokio::sync::{Notify, RwLock};
 use tokio::time::{sleep, timeout};
 
 use super::{Leader, Result, reads::Read, unavailable};
@@ -27,10 +27,30 @@ const PATIENCE: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(super) struct Retiring {
-    /// A registration stores keys before any record names them, so it excludes deletions.
+    /// A deletion excludes new claims.
     key_blobs: RwLock<()>,
+    /// A registration stores keys before any record names them. So it claims its id and those blobs.
+    claims: Mutex<Claims>,
     has_work: Notify,
     is_done: Notify,
+}
+
+/// By tenant, since each has one registration at a time.
+type Claims = BTreeMap<String, (Digest, BTreeSet<String>)>;
+
+impl Retiring {
+    fn claims(&self) -> MutexGuard<'_, Claims> {
+        self.claims.lock().expect("no holder panics")
+    }
+}
+
+/// Ends a registration's claims when it is dropped.
+struct KeyHold<'a>(&'a Retiring, &'a str);
+
+impl Drop for KeyHold<'_> {
+    fn drop(&mut self) {
+        self.0.claims().remove(self.1);
+    }
 }
 
 impl Leader {
@@ -47,9 +67,19 @@ impl Leader {
         Ok(())
     }
 
-    /// No key is deleted until this is dropped.
-    pub async fn hold_keys(&self) -> RwLockReadGuard<'_, ()> {
-        self.retiring.key_blobs.read().await
+    /// Until this is dropped, no key is deleted that has this id, or that the tenant claims.
+    pub async fn hold_keys<'a>(&'a self, tenant: &'a str, circuit: Digest) -> impl Drop + use<'a> {
+        let _no_deletion = self.retiring.key_blobs.read().await;
+        self.retiring.claims().insert(tenant.into(), (circuit, BTreeSet::new()));
+        KeyHold(&self.retiring, tenant)
+    }
+
+    /// Comes before the tenant's registration, if it has one, stores these blobs or relies on them.
+    pub async fn claim_keys(&self, tenant: &str, blobs: Vec<String>) {
+        let _no_deletion = self.retiring.key_blobs.read().await;
+        if let Some((_, claimed)) = self.retiring.claims().get_mut(tenant) {
+            claimed.extend(blobs);
+        }
     }
 
     /// Keeps the stored keys of a circuit from the late deletes of any that was retired.
@@ -116,7 +146,10 @@ impl Leader {
         retired: Retired,
         evidence: &mut NamedKeys,
     ) -> anyhow::Result<bool> {
-        let Ok(_alone) = self.retiring.key_blobs.try_write() else { return Ok(false) };
+        let _alone = self.retiring.key_blobs.write().await;
+        if self.retiring.claims().values().any(|(circuit, _)| *circuit == retired.circuit) {
+            return Ok(false);
+        }
         let asked = retired.clone();
         let look = self.peek(move |driver| {
             let core = &mut driver.core;
@@ -139,6 +172,14 @@ impl Leader {
         if let Some(key) = self.stored_key(retired.cut).await? {
             let (named, retired) = (evidence.update(&self.shop.blobs).await?, retired.clone());
             let blobs = self.shop.compute(move || unused(&retired, &key, &spared, named)).await?;
+            if self
+                .retiring
+                .claims()
+                .values()
+                .any(|it| blobs.iter().any(|blob| it.1.contains(blob)))
+            {
+                return Ok(false);
+            }
             if !blobs.is_empty() {
                 self.shop.blobs.announce_deletes(&blobs, self.shop.host.wall_clock()).await?;
             }

@@ -12,7 +12,7 @@ use shardproof_verifier::{Fr, format_public};
 use super::{Leader, Result, earlier::searching, term_over, unavailable};
 use crate::{
     keys::{self, SliceRef},
-    ledger::{FinishedUpload, Ledger, UploadInfo},
+    ledger::{FinishedUpload, Ledger, Terms, UploadInfo},
     records::{FailureRecord, Manifest, Statement, Stored, encode},
     storing::StoredValue,
     time::Time,
@@ -44,10 +44,11 @@ impl Leader {
         batch: u64,
         statement: Statement,
         public: Vec<Fr>,
-        deadline_s: Option<u64>,
+        terms: impl Into<Terms>,
     ) -> Result<Opened> {
+        let terms = terms.into();
         if self.witness_to_mend(tenant, batch, statement).await?.is_some() {
-            let open = move |l: &mut Ledger, t: &str| l.open_to_mend(t, batch, statement);
+            let open = move |l: &mut Ledger, t: &str| l.open_to_mend(t, batch, statement, terms);
             return self.change_then(tenant, open, |_, _, id| Ok(id)).await.map(Opened::Upload);
         }
         let or_job = move |l: &Ledger, t: &str, upload| match upload {
@@ -57,9 +58,8 @@ impl Leader {
         let opened = searching(|| async {
             let (prior, public) =
                 (self.prior(tenant, batch, Some(statement)).await?, public.clone());
-            let open = move |l: &mut Ledger, t: &str| {
-                l.open(t, batch, statement, public, deadline_s, &prior)
-            };
+            let open =
+                move |l: &mut Ledger, t: &str| l.open(t, batch, statement, public, terms, &prior);
             self.change_then(tenant, open, or_job).await
         });
         Ok(match opened.await? {

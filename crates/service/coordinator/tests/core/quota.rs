@@ -66,6 +66,9 @@ fn circuits_uploads_and_failed_jobs_count_against_their_tenant_alone() {
     open(&mut core, &cut, 2);
     assert_eq!(try_open(&mut core, &cut, 3).unwrap_err().code, ErrorCode::QueueFull);
     core.ledger(|l| l.cancel("tenant", 1)).unwrap();
+    // The upload of batch 2 may yet become a job, and make room, until it has been silent for a while.
+    assert_eq!(try_open(&mut core, &cut, 3).unwrap_err().code, ErrorCode::QueueFull);
+    core.at(30 * shardproof_coordinator::time::SECOND);
     assert_eq!(try_open(&mut core, &cut, 3).unwrap_err().code, ErrorCode::Forbidden);
     core.ledger(|l| l.skip("tenant", 1)).unwrap();
     open(&mut core, &cut, 3);

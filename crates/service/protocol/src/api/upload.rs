@@ -24,6 +24,9 @@ pub struct NewUpload {
     pub public: Vec<String>,
     /// The job fails if it is not proved this long after it is acknowledged.
     pub deadline_s: Option<u64>,
+    /// The batch's inputs gave no witness, so it must not take an earlier batch's proof.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub uncalculated: bool,
 }
 
 pub(super) fn one() -> u16 {

@@ -105,8 +105,14 @@ impl Batch {
             }
             Call::Open => {
                 let witnesses = fixture.array().stacking().witnesses;
-                let new =
-                    NewUpload { batch, circuit: CIRCUIT, witnesses, public, deadline_s: None };
+                let new = NewUpload {
+                    batch,
+                    circuit: CIRCUIT,
+                    witnesses,
+                    public,
+                    deadline_s: None,
+                    uncalculated: false,
+                };
                 match intake.open_upload(tenant, new).await? {
                     Submission::Job(job) => status(job),
                     Submission::Upload(upload) => Heard::Upload(upload.id, 0),

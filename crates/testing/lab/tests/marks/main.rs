@@ -3,6 +3,7 @@
 mod bans;
 mod bucket;
 mod chain;
+mod claimed_keys;
 mod closed_runs;
 mod distant;
 mod idle;

@@ -1,5 +1,6 @@
 //! Which batches can join, where the next span ends, and what the tenant is shown of that.
 
+use shardproof_circuit::Digest;
 use shardproof_protocol::api::{
     ApiError, CircuitInfo, LatestSpan, MAX_SPAN_BATCHES, NextSpan, ReadyBatch, SpanRange, Spanning,
     spans_of,
@@ -10,7 +11,7 @@ use shardproof_verifier::{ContractForm, Proof};
 use super::{Ledger, Phase, has_failed, out_of_date};
 use crate::{
     records::{JobRecord, KeptRecord, SpanningRecord},
-    time::MILLISECOND,
+    time::{MILLISECOND, Time},
 };
 
 const MAX_INPUTS: usize = 3500;
@@ -112,6 +113,17 @@ impl Ledger {
         Ok(*known.span_room.get_or_init(|| SpanRoom::of(&known.key)))
     }
 
+    /// The least time that a witness of this circuit has lately taken, or zero if none is known.
+    fn pace(&self, name: &str, circuit: Digest) -> Time {
+        let took = |job: &JobRecord| {
+            let own = job.proof().and(job.statement).filter(|it| it.circuit == circuit)?;
+            let time = job.finished_at?.checked_sub(job.acknowledged_at)?;
+            (job.effort.attempts > 0).then(|| time / Time::from(own.witnesses))
+        };
+        let both = [self.tenants.get(name), self.tenants.get(&spans_of(name))];
+        both.iter().flatten().flat_map(|it| it.jobs.values()).filter_map(took).min().unwrap_or(0)
+    }
+
     fn next_span(&self, name: &str, is_full: bool) -> NextSpan {
         let tenant = &self.tenants[name];
         let first = tenant.first_uncovered();
@@ -133,10 +145,18 @@ impl Ledger {
         let Ok(SpanRoom { postable, .. }) = self.span_room(name, &parts[0]) else {
             return ready(1, true);
         };
+        let pace = self.pace(name, parts[0].statement.circuit);
+        let time_left = |batch| {
+            let live = tenant.jobs.get(&batch).filter(|job| job.run().is_some());
+            live.map_or(Time::MAX, |job| job.deadline.saturating_sub(self.now))
+        };
+        let mut left = time_left(first);
         while parts.len() < size && witnesses_of(&parts) < postable {
             let (batch, circuit) = (first + parts.len() as u64, parts[0].statement.circuit);
+            left = left.min(time_left(batch));
             let fits = |part: &KeptRecord| {
-                witnesses_of(&parts) + usize::from(part.statement.witnesses) <= postable
+                let witnesses = witnesses_of(&parts) + usize::from(part.statement.witnesses);
+                witnesses <= postable && pace.saturating_mul(witnesses as Time) <= left
             };
             let Some(part) = self.next_part(name, batch, &parts).ok().filter(fits) else {
                 let is_coming = |job: &JobRecord| {

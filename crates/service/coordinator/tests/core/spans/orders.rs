@@ -11,8 +11,9 @@ use shardproof_circuit::{Digest, generate::Kind};
 use shardproof_coordinator::{
     ledger::{self, FinishedUpload, Ledger, Limits, Prior},
     proofs::Proved,
-    records::{Cause, JobRecord, SpanPlan, Stage, Statement, Stored, decode, key},
+    records::{Cause, Effort, JobRecord, SpanPlan, Stage, Statement, Stored, decode, key},
     spec::RunSpec,
+    time::SECOND,
 };
 use shardproof_protocol::Id;
 use shardproof_protocol::api::{ApiError, NextSpan, SpanMode, SpanRange, SpanSettings};
@@ -297,6 +298,26 @@ impl State {
         let mut world = World::elect(self.store.clone(), self.has_leapt, self.story.len() as u64);
         self.events.iter().for_each(|&event| _ = world.happen(event));
         world
+    }
+}
+
+#[test]
+fn a_span_ends_in_time_for_the_deadlines_of_its_batches() {
+    let mut world = World::elect(Store::default(), false, 0);
+    world.ledger.add_circuit(TENANT, CIRCUIT, CIRCUIT, CUT.key.clone()).unwrap();
+    world.happen(Send((0, false)));
+    let (run, fifth) =
+        (world.job(TENANT, 0).unwrap().run(), Limits::default().deadline * SECOND / 5);
+    world.ledger.at(2 * fifth).progress(run.unwrap(), Effort { attempts: 1, ..Effort::default() });
+    for event in [Prove(0), Set(SpanMode::Only, None), Send((1, false)), Send((2, false))] {
+        world.happen(event);
+    }
+    for (now, last) in [(3 * fifth, 2), (3 * fifth + 1, 1)] {
+        let next = world.ledger.at(now).spanning(TENANT).next;
+        assert_eq!(
+            next,
+            NextSpan::Ready { batches: SpanRange { first: 1, last }, can_grow: last == 2 }
+        );
     }
 }
 

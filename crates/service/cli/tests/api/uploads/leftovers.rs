@@ -1,0 +1,107 @@
+//! What a call leaves behind, or does late, must not harm the calls that follow it.
+
+use std::fs;
+
+use shardproof_lab::cluster::Role;
+use shardproof_protocol::api::{SEEN, SpanMode, SpanSettings};
+use tokio::io::AsyncWriteExt;
+use tokio::net::TcpStream;
+
+use crate::imitation::summing;
+use crate::service::{SMALL, Service, Shape, eventually};
+
+const IDLE: Shape = Shape { workers: 0, ..SMALL };
+
+#[tokio::test]
+async fn an_upload_that_nobody_was_told_of_ends_with_its_leader() {
+    let service = Service::start(IDLE).await;
+    let (witness, token) = (service.witness_bytes(0), service.token("alice"));
+    let head = format!(
+        "PUT /v1/batches/0/witness?circuit={} HTTP/1.1\r\nhost: x\r\nauthorization: Bearer {token}\r\n\
+         content-length: {}\r\n\r\n",
+        service.circuit,
+        witness.len()
+    );
+    let mut call =
+        TcpStream::connect(service.cluster.urls()[0].replace("http://", "")).await.unwrap();
+    call.write_all(&[head.as_bytes(), &witness[..4000]].concat()).await.unwrap();
+    service.open(1, 1).await;
+    let open = async || {
+        Vec::from_iter(service.alice.open_uploads().await.unwrap().iter().map(|it| it.batch))
+    };
+    eventually("both are open", async || open().await.len() == 2).await;
+    service.cluster.coordinators[0].process.restart().unwrap();
+    assert_eq!(open().await, [1]);
+}
+
+#[tokio::test]
+async fn a_try_that_arrives_late_changes_no_setting() {
+    let service = Service::start(IDLE).await;
+    let (alice, id) = (&service.alice, service.register_sum("alice").await);
+    let seen = service.get("alice", "/v1/seen").await.text();
+    let newer = [summing(100), vec![0, 2, 1, b'x']].concat();
+    alice.set_calculator(id, &service.file("newer", &newer)).await.unwrap();
+    alice.set_spans(SpanSettings { mode: SpanMode::Both, from: None }).await.unwrap();
+    for _term in 0..2 {
+        for (method, path, body) in [
+            ("PUT", format!("/v1/circuits/{id}/calculator"), summing(100)),
+            ("DELETE", format!("/v1/circuits/{id}"), Vec::new()),
+            ("PUT", "/v1/spans".into(), br#"{"mode": "off"}"#.into()),
+        ] {
+            let url = format!("{}{path}", alice.leader().await.unwrap());
+            let call = reqwest::Client::new().request(method.parse().unwrap(), url).body(body);
+            let call = call.bearer_auth(service.token("alice")).header(SEEN, &seen);
+            assert_eq!(call.send().await.unwrap().status(), 503, "{path}");
+        }
+        service.cluster.coordinators[0].process.restart().unwrap();
+        assert_eq!(alice.spanning().await.unwrap().mode, SpanMode::Both);
+    }
+    assert!(
+        service.get("alice", &format!("/v1/circuits/{id}/calculator/wasm")).await.body == newer
+    );
+}
+
+#[tokio::test]
+async fn a_registration_waits_for_the_room_that_live_jobs_will_make() {
+    let service = Service::start(Shape { flags: "--storage-quota-mib 1", ..IDLE }).await;
+    let (hasty, mut batch) = (service.impatient("alice"), 0);
+    while hasty
+        .submit(service.circuit, batch, &service.witness(batch), <_>::default())
+        .await
+        .is_ok()
+    {
+        batch += 1;
+    }
+    let file = service.folder.path("circuit");
+    let work = async {
+        let log = service.cluster.coordinators[0].process.log();
+        eventually("it waits", async || {
+            fs::read_to_string(log).unwrap().contains("waits for room")
+        })
+        .await;
+        service.cluster.fleet.add(vec![Role::Worker]).unwrap();
+    };
+    tokio::join!(async { service.alice.register(&file, Some(128), |_| {}).await.unwrap() }, work);
+}
+
+#[tokio::test]
+async fn the_note_of_a_registration_does_not_bring_a_retired_circuit_back() {
+    let service = Service::start(IDLE).await;
+    let (id, file) = (service.circuit, fs::read(service.folder.path("circuit")).unwrap());
+    service.alice.retire(id).await.unwrap();
+    let token = shardproof_protocol::api::Tokens::hash(&service.token("alice"));
+    // As its leader would have left it, had the bucket failed just then.
+    let note = serde_json::json!({
+        "tenant": "alice", "file": id, "id": id, "wishes": {}, "bytes": file.len(), "token": token,
+        "retirements": 0,
+    });
+    let (stopped, key, mut note) =
+        (service.stop().await, "_waiting/a/note", note.to_string().into_bytes());
+    note.extend(shardproof_coordinator::sources::seal(key, &note));
+    for (key, blob) in [("_waiting/a/part-0", file), (key, note)] {
+        stopped.blobs.put(key, blob.into()).await.unwrap();
+    }
+    stopped.start().await;
+    eventually("the note is gone", async || !service.blob(key).exists()).await;
+    assert_eq!(service.alice.circuits().await.unwrap(), []);
+}
