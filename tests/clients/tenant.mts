@@ -28,7 +28,7 @@ if (task === "register") {
   await fails(Error, "not an exact integer", client.submitInputs(id, 3, [{ secret: 2 ** 60 }]));
   const wrong = await client.submitInputs(id, 3, [{ secret: [1, 2] }]);
   await fails(NotPublished, "Too many values for input signal secret", client.proof(wrong));
-  const job = await client.submitInputs(id, 3, ["inputs", { recipient: 2n ** 70n, secret: 1, fee: 2, nonce: 3 }]);
+  const job = await client.submitInputs(id, 3, ["inputs", { recipient: 2n ** 70n, secret: Buffer.from([1]), fee: 2, nonce: 3 }]);
   const stated = (await client.proof(job)).public.slice(0, 4);
   await fails(NotPublished, "not the stated", client.proof(await client.submitInputs(id, 4, ["inputs/10.json"], { public: stated })));
   const again = await client.submitInputs(id, 4, ["inputs/9.json"], { public: stated.map(BigInt) });

@@ -36,6 +36,7 @@ export class NotPublished extends Error {
 export class Client {
   readonly #transport: Transport;
   readonly #poll: Query;
+  #history?: string;
 
   constructor({
     urls = process.env.SHARDPROOF_URL?.split(",") ?? [],
@@ -80,7 +81,7 @@ export class Client {
       await sleep(PAUSE_MS * sends++);
       circuit = await send();
     }
-    if (wasm) await this.call("PUT", `/v1/circuits/${circuit.id}/calculator`, {}, wasm);
+    if (wasm) await this.#set("PUT", `/v1/circuits/${circuit.id}/calculator`, wasm);
     return circuit;
   }
 
@@ -94,7 +95,7 @@ export class Client {
    * Its verifying key and proofs stay, and registering its file again gives the same keys.
    */
   retire(circuit: string): Promise<CircuitInfo[]> {
-    return this.call("DELETE", `/v1/circuits/${circuit}`);
+    return this.#set("DELETE", `/v1/circuits/${circuit}`);
   }
 
   /** The file that `shardproof verify` and `shardproof contract` read. */
@@ -148,7 +149,7 @@ export class Client {
   }
 
   /**
-   * Waits until the batch is published. Throws `NotPublished` if it fails or is skipped.
+   * Waits until the batch is published. Throws `NotPublished` if it fails, is skipped, or is proved only in a span.
    * Given the job that `submit` returned, it also throws that if the batch has since been given another statement.
    */
   async proof(wanted: number | JobStatus): Promise<PublishedProof> {
@@ -164,19 +165,22 @@ export class Client {
         if (proof) return proof;
         proof = await this.call<PublishedProof>("GET", `/v1/batches/${batch}/proof`);
         if (!statement) return proof;
+      } else if (!["queued", "proving", "proved"].includes(job.state)) {
+        throw new NotPublished(job);
       }
-      if (["failed", "skipped", "spanned"].includes(job.state)) throw new NotPublished(job);
     }
   }
 
   /**
    * Every published proof from batch `from` on, in order and once each. It never ends.
    * It throws `Refused` with the code `forked` if the service is restored, and so may use those numbers again.
+   * It does so too if the restore came since this client last read proofs. The call after that starts afresh.
    */
   async *proofs(from = 0): AsyncGenerator<PublishedProof> {
-    let history: string | undefined;
+    let history = this.#history;
     for (;;) {
       const page = await this.call<ProofPage>("GET", "/v1/proofs", { from, ...this.#poll });
+      this.#history = page.history ?? history;
       if (page.history && page.history !== (history ??= page.history)) {
         throw new Refused({ code: "forked", message: "the service was restored, and may use batch numbers again" });
       }
@@ -222,9 +226,9 @@ export class Client {
     return this.#steer(batch, "cancel");
   }
 
-  /** Runs a failed job again. */
-  retry(batch: number): Promise<JobStatus> {
-    return this.#steer(batch, "retry");
+  /** Runs a failed job again, with `deadlineS` in place of the deadline that it had. */
+  retry(batch: number, { deadlineS }: { deadlineS?: number } = {}): Promise<JobStatus> {
+    return this.#steer(batch, "retry", { deadline_s: deadlineS });
   }
 
   /** Gives a batch up, so that later ones can be published. */
@@ -232,10 +236,18 @@ export class Client {
     return this.#steer(batch, "skip");
   }
 
+  /** Changes a setting. Each try names its moment, so that one which arrives late does nothing. */
+  #set<T>(method: string, path: string, body?: Files): Promise<T> {
+    return this.#transport.repeat(async () => {
+      const seen = await this.#transport.once<Buffer>("GET", "/v1/seen");
+      return this.#transport.once<T>(method, path, {}, body, { "shardproof-seen": seen.toString() });
+    });
+  }
+
   /** A try that was given up may still arrive, after later calls. So each names the job that it means. */
-  async #steer(batch: number, verb: string): Promise<JobStatus> {
+  async #steer(batch: number, verb: string, query: Query = {}): Promise<JobStatus> {
     const seen = await this.call<Buffer>("GET", `/v1/batches/${batch}/seen`);
     const headers = { "shardproof-seen": seen.toString() };
-    return this.#transport.repeat(() => this.#transport.once("POST", `/v1/batches/${batch}/${verb}`, {}, undefined, headers));
+    return this.#transport.repeat(() => this.#transport.once("POST", `/v1/batches/${batch}/${verb}`, query, undefined, headers));
   }
 }

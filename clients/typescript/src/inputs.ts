@@ -2,6 +2,7 @@
 
 import { readFile, readdir, stat } from "node:fs/promises";
 import { join } from "node:path";
+import { isTypedArray } from "node:util/types";
 
 /** A batch may have more files than a process may have open. */
 const FILES_AT_ONCE = 16;
@@ -37,10 +38,12 @@ async function filesIn(folder: string): Promise<string[]> {
   return names.sort((a, b) => (key(a) < key(b) ? -1 : 1)).map((name) => join(folder, name));
 }
 
-function exactly(name: string, value: unknown): unknown {
+function exactly(this: Record<string, unknown>, name: string, value: unknown): unknown {
   if (typeof value === "number" && !Number.isSafeInteger(value)) {
     throw new Error(`${value}, at "${name}" in an input, is not an exact integer: use a bigint or a string`);
   }
-  if (value instanceof Uint8Array) return [...value];
+  // `value` has been through any `toJSON`, which makes an object of a Buffer.
+  const given = this[name];
+  if (isTypedArray(given)) return [...given];
   return typeof value === "bigint" ? value.toString() : value;
 }

@@ -354,6 +354,8 @@ export interface components {
             deadline_s?: number | null;
             /** @description Decimal strings, as snarkjs writes them: each witness's, one after another. */
             public: string[];
+            /** @description The batch's inputs gave no witness, so it must not take an earlier batch's proof. */
+            uncalculated?: boolean;
             /**
              * Format: int32
              * @description How many witnesses the batch has. One by default.

@@ -1,6 +1,6 @@
 /** Sending a batch's .wtns files, and going on from where a broken connection left them. */
 
-import { Files, Refused, type Source, type Transport, Unreachable } from "./transport.js";
+import { Files, PASSING, Refused, type Source, type Transport, Unreachable } from "./transport.js";
 import type { JobStatus, NewUpload, Submission, UploadStatus } from "./types.js";
 
 /** In a .wtns file, after the header and the constant 1. */
@@ -32,6 +32,25 @@ export class Upload {
     private readonly sources: Source[],
   ) {}
 
+  /** Where the upload stands, or nothing if that is further than ever before. */
+  async #offset(route: string): Promise<number | undefined> {
+    const { offset } = await this.transport.once<UploadStatus>("GET", route);
+    if (offset <= this.#furthest) return offset;
+    this.#furthest = offset;
+  }
+
+  async #sendRest(route: string): Promise<Submission | undefined> {
+    const offset = await this.#offset(route);
+    if (offset === undefined) return;
+    try {
+      return await this.transport.once<Submission>("PUT", `${route}/witness`, { offset }, new Files(this.sources, offset));
+    } catch (error) {
+      // The time in which it moved may have used up the patience, so asking how far it came has its own.
+      const isPassing = error instanceof Unreachable || (error instanceof Refused && PASSING.includes(error.code));
+      if (!isPassing || (await this.transport.repeat(() => this.#offset(route))) !== undefined) throw error;
+    }
+  }
+
   /** Returns the job, or nothing if more has arrived than ever before, which earns fresh patience. */
   async goOn(): Promise<JobStatus | undefined> {
     let answer;
@@ -41,12 +60,8 @@ export class Upload {
       this.#route = `/v1/uploads/${answer.upload.id}`;
     }
     try {
-      const { offset } = await this.transport.once<UploadStatus>("GET", this.#route);
-      if (offset > this.#furthest) {
-        this.#furthest = offset;
-        return;
-      }
-      answer = await this.transport.once<Submission>("PUT", `${this.#route}/witness`, { offset }, new Files(this.sources, offset));
+      answer = await this.#sendRest(this.#route);
+      if (!answer) return;
     } catch (error) {
       if (!(error instanceof Refused && error.code === "not_found")) throw error;
       // It has expired, or became a job whose acknowledgement was lost. Opening it again tells which.

@@ -301,6 +301,10 @@ class NewUpload(TypedDict, closed=True):
     """
     Decimal strings, as snarkjs writes them: each witness's, one after another.
     """
+    uncalculated: NotRequired[bool]
+    """
+    The batch's inputs gave no witness, so it must not take an earlier batch's proof.
+    """
     witnesses: NotRequired[int]
     """
     How many witnesses the batch has. One by default.

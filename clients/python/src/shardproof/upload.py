@@ -1,6 +1,8 @@
 """Sending a batch's .wtns files, and going on from where a broken connection left them."""
 
-from .transport import Files, Refused, Source, Transport, Unreachable
+from typing import Any
+
+from .transport import PASSING, Files, Refused, Source, Transport, Unreachable
 from .types import JobStatus, NewUpload
 
 # In a .wtns file, after the header and the constant 1.
@@ -20,8 +22,29 @@ def public_inputs(source: Source, count: int) -> list[str]:
 class Upload:
     def __init__(self, transport: Transport, new: NewUpload, sources: list[Source]):
         self._once, self._new, self._sources = transport.once, new, sources
+        self._repeat = transport.repeat
         self._route: str | None = None
         self._furthest = 0
+
+    def _offset(self, route: str) -> int | None:
+        """Where the upload stands, or None if that is further than ever before."""
+        offset: int = self._once("GET", route)["offset"]
+        if offset > self._furthest:
+            self._furthest = offset
+            return None
+        return offset
+
+    def _send_rest(self, route: str) -> Any:
+        if (offset := self._offset(route)) is None:
+            return None
+        try:
+            return self._once("PUT", f"{route}/witness", {"offset": offset}, Files(self._sources, offset))
+        except (Refused, Unreachable) as error:
+            # The time in which it moved may have used up the patience, so asking how far it came has its own.
+            is_final = isinstance(error, Refused) and error.code not in PASSING
+            if is_final or self._repeat(lambda: self._offset(route)) is not None:
+                raise
+            return None
 
     def go_on(self) -> JobStatus | None:
         """Returns the job, or None if more has arrived than ever before, which earns fresh patience."""
@@ -31,11 +54,8 @@ class Upload:
                 return answer["job"]
             self._route = f"/v1/uploads/{answer['upload']['id']}"
         try:
-            offset = self._once("GET", self._route)["offset"]
-            if offset > self._furthest:
-                self._furthest = offset
+            if (answer := self._send_rest(self._route)) is None:
                 return None
-            answer = self._once("PUT", f"{self._route}/witness", {"offset": offset}, Files(self._sources, offset))
         except Refused as error:
             if error.code != "not_found":
                 raise
