@@ -1,0 +1,15 @@
+# The same `register` gave another verifying key
+
+**Found by.** An independent test that played a rollup team.
+
+**How it showed.** After `--layout least-gas`, `register --witnesses 8` gave that circuit's key of one slot. Under PST, `register --witnesses 32` and `keygen` chose different layouts.
+
+**Cause.** `register`, `keygen` and the service each had their own idea of the scheme and the setup's size. And `register` took any matching circuit of one slot for one that 80150ee had made from the same command. It did not see retired ids.
+
+**Fix.** All three ask `key_conversion`. `register` reads the setups and the tenant's ids from `GET /v1/key-making`. A new record says which circuits were first registered in format 9, and those are never taken for older ones.
+
+**Also tried, or left.** A circuit that dd873cc registered with `--layout least-gas` has the very bytes of one from 80150ee. It is still taken for one, with a warning that names the way out. Dropping that guess would change the keys of deployed contracts.
+
+**Cost.** One call, and one small record for each circuit. A new registration under PST may get another layout than before, which is `keygen`'s.
+
+**Tests.** The two in `layouts/same_key.rs`.

@@ -1,0 +1,28 @@
+# Spans as one state machine
+
+## The problem
+
+Independent tests found a dozen bugs in [spans](spans.md), and most took only plain use. The rules stood in three places. The command chose where a span starts and ends, intake decided what was a repeat, and the ledger brought a span and its batches into line at its next tick.
+
+## Options
+
+Only the chosen ones were built.
+
+| question | options | |
+|---|---|---|
+| When do a span's batches change? | In the commit that proves it | A span has up to 256 batches, and a commit has 62 writes. |
+| | **In the same step, and again before a new leader takes a call** | The span's own commit decides. No call can come between the others. |
+| Who says where a span starts and ends? | The command, from several calls | Those see different moments, and the API has to check it all again. |
+| | **The ledger** | The command keeps only `--size`, `--max-wait` and `--until`. |
+| Two rival calls | Each makes a copy, and the later plan wins | That needed its own quota, and a dropped copy held it. |
+| | **One copy at a time, which outlives its caller** | The rival gets `conflict`. |
+| Spans that only the archive knows | `restore` mends the record | It does not help a store that is restored already. |
+| | Archive each span's range | That is a new kind of record for backups, and old spans lack it. |
+| | **The leader matches their public inputs with the batches' statements** | It needs nothing stored, and also serves a record that cannot be read. |
+
+## The test of every order
+
+`both_laws_hold_in_every_order` searches all states of three batches, with 26 events and a crash after every commit. It stops after two skipped spans. That is about 97,000 states.
+In each it checks the feed, and then plays the tenant and the command to the end.
+
+It has no archive and no clock. Restores, archived batches and deadlines have tests of their own.
