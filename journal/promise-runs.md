@@ -6,6 +6,37 @@ The machine had 32 cores, and was busy with other work. A run with no `--faults`
 Every commit that this page names under "With the fixes", but for 1d2e3f7, was a step on the way to 1d2e3f7 and is **not in the history**. So those runs cannot be repeated on the same code.
 7702f26+ is that step with the `deploy/` scripts of 51f2683.
 
+## With counted cases, races and passing errors
+
+At dd873cc six runs passed while about 80 scripts showed bugs. The check never cancelled a batch of a live span or turned spans off, its bad blobs never recovered, and no cut outlasted an election for long. "None broken" also looked the same as "none judged".
+Somebody who wrote none of the service added those faults and the counts, and made these runs while the check changed. The machine's load was between 35 and 250. One more start failed in its set-up, on an option that dd873cc lacks.
+
+| commit | `scripts/check-promises` | calls | jobs | faults | terms | proofs verified | verdicts | broken (cases) |
+|---|---|---|---|---|---|---|---|---|
+| dd873cc | `--seed 935697 --minutes 1.5 --faults plain,drill`, before the new faults | 22,030 | 675 | 23 | 4 | 589 | 12 | P57 (1) |
+| dd873cc | `--seed 969705 --minutes 0.7 --faults passing-errors,cut-first --only pack` | 73,221 | 1,890 | 11 | 5 | 1,550 | 12 | P3 (6), P14 (1), P19 (1), P30 (1), P71 (45), P101 (2), P102 (1), P119 (1) |
+| dd873cc | `--seed 326879 --minutes 1.5 --faults drill,passing-errors --only pack` | 76,935 | 2,663 | 24 | 9 | 2,179 | 33 | P3 (6), P14 (10), P19 (1), P30 (2), P101 (6), P102 (1); stopped by hand |
+| b5e6d718 | `--seed 482526 --minutes 0.7 --faults plain,drill,cut-first,passing-errors --only pack` | 30,518 | 854 | 20 | 5 | 762 | 23 | none |
+| b5e6d718 | `--seed 953391 --minutes 0.2 --faults load` | 50,752 | 6,502 | 9 | 1 | 6,330 | 25 | **P71 (11)** |
+| 4dc5f52b | `--seed 913884 --minutes 0.5 --cells 2 --faults etcd-lost,backup,bucket-rollback,both-back` | 69,827 | 1,499 | 5 | 17 | 1,312 | 30 | none |
+| 4dc5f52b | `--seed 735725 --minutes 0.2 --embedded --faults bad-blobs,passing-errors --only pack` | 19,644 | 838 | 6 | 3 | 721 | 26 | **P50 (1), P54 (3)** |
+
+| where | what broke | how |
+|---|---|---|
+| dd873cc | P101, P19 | A batch was skipped under a published span, and others were failed and then `spanned` in one run. A span was taken that left a batch out. A wrong `from` could not be taken back past a cancelled span. |
+| dd873cc | P3, P102 | A failed span was acknowledged again with its old statement. Spans stopped for good once they were turned off under a live one, also in a restored backup. |
+| dd873cc | P14, P30 | 45 s of errors on packs failed true jobs as `witness_lost`, and dropped slices that were answered for. |
+| dd873cc | P119, P71 | A leader that had lost its workers before its election kept the lead. |
+| seed 935697 | P57 | A worker drained and left, as on a signal. No fault of the run had sent one, and the sender is unknown. |
+| seed 953391 | P71 | Batches of the tenant with only spans stayed live for 91 to 99 s during the flood. Its spans go one at a time, and each took 4 to 10 s. The check used to excuse all tenants during an overload. Not repeated. |
+| seed 735725 | P50, P54 | One file of a pack gave EIO, and the job was proved all the same. It had no receipt when the run ended, about 50 s later. Not repeated. |
+
+The check's own mistakes on the way:
+
+- It stopped at a skipped span, and so called the later batches uncovered. It also missed a batch that stays failed under a published span, which `doctor` showed.
+- It first demanded a logged lie for each verdict on a lot. No rogue logged those, so the first four runs gave P36 alarms, which the table leaves out.
+- Seed 913884 failed for judging no case of P54. A restore gives claims by design, so a run with disasters is no longer meant to test that.
+
 ## With early blame, recalled slices and a strained bucket, on 6ca3ce17
 
 Somebody who wrote none of the service made these 21 runs, and [reviewed the changes](review-last-changes.md). The machine's load was between 10 and 350.

@@ -7,14 +7,13 @@ def promises(*numbers: int) -> set[str]:
 
 ALWAYS = promises(*range(1, 23), *range(24, 29), *range(30, 45), *range(46, 58), 60, 71, 73, 90, 91, 98, 99)
 ALWAYS |= promises(*range(101, 107), 111, 112)
-OF_FAULTS = {
-    "drought": promises(29),
-    "drill": promises(61),
+OF_DISASTERS = {
     "backup": promises(61, 66),
     "etcd-lost": promises(62, 63, 65, 66),
     "bucket-rollback": promises(63),
     "both-back": promises(64),
 }
+OF_FAULTS = OF_DISASTERS | {"drought": promises(29), "drill": promises(61)}
 OF_FAULTS_IN_A_GROUP = {"quorum": promises(23), "disk": promises(59), "one-member": promises(58, 59)}
 # An act is a scene, and its kind if it has several.
 OF_ACTS = {
@@ -40,7 +39,8 @@ def acts_of(scenes: list[str], only: list[str]) -> dict[tuple, set[str]]:
 
 def aims_of(run: dict) -> set[str]:
     of_faults = OF_FAULTS | ({} if run["embedded"] else OF_FAULTS_IN_A_GROUP)
-    return ALWAYS.union(
+    always = ALWAYS - promises(54) if OF_DISASTERS.keys() & run["faults"] else ALWAYS  # A restore gives claims: P93.
+    return always.union(
         promises(96, 97) if run["cells"] > 1 else (),
         *(of_faults.get(name, ()) for name in run["faults"] + run.get("plain", [])),
         *acts_of(run.get("scenes", []), run.get("only", [])).values(),

@@ -13,7 +13,7 @@ def judge_spans(view: View, is_whole: bool) -> None:
         series, last = owner + SPANS, {}
         for (tenant, number), seen in view.seen.items():
             if tenant in (owner, series):
-                last[tenant, number] = max(seen, key=version)
+                last[tenant, number] = max(seen, key=lambda each: (version(each), each.t0))
                 if tenant == series:
                     judge_ends(view, owner, mode, seen)
                 if last[tenant, number].state == "spanned" and mode == "both":

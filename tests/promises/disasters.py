@@ -12,7 +12,7 @@ import urllib.request
 from answers import feed_of
 from cluster import S3_KEY, now, sh
 from faults import Faults
-from programs import SHARDPROOF, SLOT_S, SPANS
+from programs import SHARDPROOF, SLOT_S
 from spans import FAR_AHEAD, span_command
 
 DISASTERS = ["backup", "etcd-lost", "bucket-rollback", "both-back"]

@@ -515,6 +515,7 @@ DOCTORS = {
     "P40": lambda r: listed(r, verdict(r)["worker"]),
     "P41": lambda r: everywhere(r, simple(r), attempts=2),
     "P42": lambda r: everywhere(r, simple(r), attempts=50),
+    "P42 at no cost of a key": lambda r: everywhere(r, simple(r), attempts=3),
     "P43": slow_blame,
     "P44": new_challenge,
     "P44 before a disaster, with no verdict logged": challenge_before_a_disaster(is_logged=False),

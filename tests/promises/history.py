@@ -319,7 +319,6 @@ class History(View):
                     )
                 for statement in (mine or expected)[:1]:
                     record.to_verify.setdefault((statement["digest"], proof["proof"]), line)
-            self.count("P42", (tenant, batch), any(each.job and each.job["attempts"] for each in seen))
             if over := next(
                 (each for each in seen if each.job and each.job["attempts"] > each.job["barriers"] + 2), None
             ):
@@ -327,6 +326,11 @@ class History(View):
             if again := next((each for each in seen if each.job and each.job["attempts"] > 1), None):
                 is_true = all(call.get("quality", "good") == "good" for call in record.writes.get((tenant, batch), ()))
                 liars = record.liars[tenant, batch]
+                most = max((each for each in seen if each.job), key=lambda each: each.job["attempts"])
+                keys = sum(liar in record.convicted or record.was_convicted_unseen({liar}, most.t1) for liar in liars)
+                self.count("P42", (tenant, batch), is_true)
+                if is_true and most.job["attempts"] - 1 > keys:
+                    self.fail("P42", f"{tenant}/{batch} took {most.job['attempts']} attempts for {keys} convicts", most)
                 self.count("P41", (tenant, batch), is_true and liars & set(record.convicted))
                 if is_true and not liars & set(record.convicted) and not record.was_convicted_unseen(liars, again.t1):
                     self.fail(
