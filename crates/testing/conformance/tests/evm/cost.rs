@@ -99,7 +99,32 @@ fn cases() -> Vec<Case> {
 
 #[test]
 fn every_contract_deploys_and_its_gas_and_size_are_estimated_within_five_percent() {
-    let (cases, chain, mut misses) = (cases(), &mut Chain::new(), Vec::new());
+    let misses = misses(&cases());
+    assert!(misses.is_empty(), "{misses:?}");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn so_are_those_of_a_relation_that_mostly_adds_constants() {
+    let constants =
+        |cell: usize| (2..402).map(move |i| Fr::from((i + 1000 * cell) as u64).inverse().unwrap());
+    let mut builder = Builder::new();
+    let gate = builder.custom_gate(Width { fixed: 0, cells: 20 }, move |_, cells| {
+        let sum =
+            |i: usize| constants(i).map(Expr::constant).fold(cells[i].clone(), |sum, it| sum + it);
+        (0..cells.len()).map(|i| Requirement::zero("sum", sum(i))).collect()
+    });
+    for _ in 0..3 {
+        let cells = Vec::from_iter((0..20).map(|i| builder.input(-constants(i).sum::<Fr>())));
+        builder.enable(gate, &[], &cells);
+    }
+    let misses = misses(&[prove("constants", builder.finish().unwrap())]);
+    assert!(misses.is_empty(), "known issue: the estimate is off");
+}
+
+/// The names of those whose gas or size is off by more than a twentieth.
+fn misses(cases: &[Case]) -> Vec<String> {
+    let (chain, mut misses) = (&mut Chain::new(), Vec::new());
     let sources = Vec::from_iter(cases.iter().map(|case| solidity_verifier(&case.key)));
     let codes = solc::compile_all(&sources);
     for (case, codes) in cases.iter().zip(codes) {
@@ -118,8 +143,8 @@ fn every_contract_deploys_and_its_gas_and_size_are_estimated_within_five_percent
             .zip(estimated)
             .any(|(&real, estimate)| 20 * real.abs_diff(estimate) > real)
         {
-            misses.push(&case.name);
+            misses.push(case.name.clone());
         }
     }
-    assert!(misses.is_empty(), "{misses:?}");
+    misses
 }
