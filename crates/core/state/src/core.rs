@@ -16,6 +16,7 @@ use rand_chacha::ChaCha12Rng;
 use shardproof_accountable::Commits;
 use shardproof_capacity::Sizing;
 use shardproof_circuit::Digest;
+use shardproof_protocol::api::{Drain, Drained};
 use shardproof_protocol::{
     Address, Commission, Hello, Id, Order, Reply, Report,
     api::{ApiError, Overview},
@@ -236,6 +237,14 @@ impl Core {
     /// A batch of this tenant has come to nothing while its lots were offered.
     pub fn lots_were_in_vain(&mut self, tenant: String) {
         self.lots.settled(tenant, None);
+    }
+
+    /// [`Fleet::drain`], but a worker that calculates a lot is not idle either.
+    pub fn drain(&mut self, drain: Drain) -> Result<Drained, ApiError> {
+        let mut drained = self.fleet(|fleet| fleet.drain(drain))?;
+        self.review_lots();
+        drained.idle.retain(|worker| !self.lots.are_with(worker));
+        Ok(drained)
     }
 
     fn review_lots(&mut self) {

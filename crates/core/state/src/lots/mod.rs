@@ -114,6 +114,11 @@ impl Lots {
         self.waiting.is_empty() && self.out.is_empty()
     }
 
+    /// Whether the worker owes one.
+    pub(crate) fn are_with(&self, worker: &Address) -> bool {
+        self.hands.get(worker).is_some_and(|hand| !hand.out.is_empty())
+    }
+
     /// Each lot ends in an [`Event::Ended`], at most `patience` after it is given to a worker.
     pub(crate) fn offer(&mut self, lots: &[Arc<Commission>], patience: Time) {
         for commission in lots {

@@ -4,6 +4,7 @@ mod acceptance;
 mod alone;
 mod audits;
 mod blame;
+mod drains;
 mod first_batch;
 mod flood;
 mod hostile;
