@@ -18,6 +18,16 @@ The leader is starved below a third. The standby must not be, and must get three
 
 That alone would unseat a leader whose own work fills its machine or its quota. So the standby's share, times its cores, must also be 1.5 times what the leader's whole process uses. These thresholds come from the cases in `relief/tests.rs`, and were not tuned on a real fleet.
 
+## What the first version got wrong
+
+An independent test of this rule found three faults.
+
+| how it showed | cause | fix |
+|---|---|---|
+| Two equal coordinators had five elections in 130 s, with no fault. | The leader's own calculators are child processes, and passed for a neighbour. | Children's time counts as its own. A standby's five pleas also double each time that it has made way within an hour. |
+| A starved leader kept handing over to a standby that no tenant reached. It proved 35 batches, against 129 before the rule. | That handicap shows only while a coordinator leads. | One that has stepped down for it offers no CPU for an hour. The first handover still happens. |
+| The same, with a full disk. | Only a leader checked its disk. | A standby does too, while it hears pleas. |
+
 ## Cost
 
 - Each standby reads one notice a second for each cell. The notices `plea` and `offer` are no records, so the format is unchanged.

@@ -37,7 +37,11 @@ pub struct Vitals {
     pub(crate) unread_cells: AtomicU64,
     /// The leader cannot serve, and this standby would do no better.
     pub(crate) is_no_relief: AtomicBool,
+    /// The leader cannot serve, so this standby must know whether it could.
+    pub hears_pleas: AtomicBool,
     relieved: Notify,
+    /// When it last made way for a handicap that shows only while it leads.
+    failed_at: Mutex<Option<Instant>>,
     made_way: Mutex<Vec<Instant>>,
 }
 
@@ -48,6 +52,17 @@ impl Vitals {
             .expect("no holder panics")
             .last()
             .is_some_and(|at| at.elapsed() < MODESTY)
+    }
+
+    /// Within the [`MEMORY`].
+    pub(crate) fn ways_made(&self) -> u32 {
+        let made_way = self.made_way.lock().expect("no holder panics");
+        made_way.iter().filter(|at| at.elapsed() < MEMORY).count() as u32
+    }
+
+    /// Whether it may well serve nobody if it leads, as when no tenant reaches it.
+    pub(crate) fn has_failed_to_serve(&self) -> bool {
+        self.failed_at.lock().expect("no holder panics").is_some_and(|at| at.elapsed() < MEMORY)
     }
 
     /// Ends the term, since a standby can do what this leader cannot.
@@ -65,15 +80,14 @@ impl Vitals {
     /// Returns once `holds` has held for long enough. A successor may be no better off, so
     /// coordinators that all have a handicap take ever longer turns.
     async fn endure(&self, mut holds: impl AsyncFnMut() -> bool) {
-        let made_way = || self.made_way.lock().expect("no holder panics");
-        let lately = || made_way().iter().filter(|at| at.elapsed() < MEMORY).count() as u32;
         let mut since = Instant::now();
-        while since.elapsed() < PATIENCE * 2u32.pow(lately()) {
+        while since.elapsed() < PATIENCE * 2u32.pow(self.ways_made()) {
             if !holds().await {
                 since = Instant::now();
             }
         }
         self.note_making_way();
+        *self.failed_at.lock().expect("no holder panics") = Some(Instant::now());
     }
 }
 
@@ -157,6 +171,7 @@ mod tests {
             vitals.endure(always).await;
             turns.push(start.elapsed().as_secs());
             sleep(rest).await;
+            assert_eq!(vitals.has_failed_to_serve(), rest < MEMORY);
         }
         assert_eq!(turns, [8, 16, 32, 8]);
     }

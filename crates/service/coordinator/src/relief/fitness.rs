@@ -23,7 +23,11 @@ pub(super) struct Plight {
 
 impl Plight {
     pub fn cannot_serve(&self) -> bool {
-        self.fitness.unread_cells != 0 || self.lacks_workers || self.fitness.cpu.is_starved()
+        self.stands_still() || self.fitness.cpu.is_starved()
+    }
+
+    pub fn stands_still(&self) -> bool {
+        self.fitness.unread_cells != 0 || self.lacks_workers
     }
 }
 

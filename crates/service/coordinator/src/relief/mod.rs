@@ -29,6 +29,8 @@ const OFFER: &str = "offer";
 const PERIOD: Duration = Duration::from_secs(1);
 /// A standby must be fitter at so many pleas in a row, since measurements of CPU scatter.
 const STREAK: u32 = 5;
+/// For CPU alone, that doubles each time that it has lately made way, in case measurements mislead.
+const MOST_DOUBLINGS: u32 = 7;
 /// An offer stands for so many further pleas.
 const OFFER_LIFE: u64 = 3;
 /// A leader's CPU is measured only once its core is so late for a call,
@@ -55,7 +57,8 @@ pub(crate) async fn take_part(node: &Node, workers: impl Fn() -> usize + Sync) -
         |cpu| Fitness { unread_cells: vitals.unread_cells.load(Relaxed), workers: workers(), cpu };
     let as_standby = || async {
         let has_bucket = matches!(timeout(2 * PERIOD, node.blobs().probe()).await, Ok(Ok(_)));
-        (has_bucket && !vitals.disk_full.load(Relaxed)).then_some(fitness(Cpu::measure().await))
+        let cpu = if vitals.has_failed_to_serve() { Cpu::NONE } else { Cpu::measure().await };
+        (has_bucket && !vitals.disk_full.load(Relaxed)).then_some(fitness(cpu))
     };
     loop {
         let leader = tokio::select! {
@@ -129,6 +132,7 @@ async fn answer<F: Future<Output = Option<Fitness>>>(
     loop {
         if heard.elapsed() > PATIENCE {
             streak = 0;
+            vitals.hears_pleas.store(false, Relaxed);
             vitals.is_no_relief.store(false, Relaxed);
         }
         sleep(PERIOD).await;
@@ -138,10 +142,13 @@ async fn answer<F: Future<Output = Option<Fitness>>>(
         let Some(Plea { number, plight }) = decode(&notice).ok().filter(|_| is_new) else {
             continue;
         };
+        vitals.hears_pleas.store(true, Relaxed);
         let relieves = fitness().await.is_some_and(|it| it.relieves(&plight));
         (heard, streak) = (Instant::now(), if relieves { streak + 1 } else { 0 });
         vitals.is_no_relief.store(!relieves, Relaxed);
-        if streak >= STREAK {
+        let doublings =
+            if plight.stands_still() { 0 } else { vitals.ways_made().min(MOST_DOUBLINGS) };
+        if streak >= STREAK << doublings {
             drop(metadata.bid(OFFER, encode(&number)).await);
         }
     }
