@@ -5,10 +5,12 @@
 //! the machine's metadata service. An input whose URL is refused comes through the leader.
 
 use std::net::{IpAddr, SocketAddr};
+use std::sync::LazyLock;
 
 use anyhow::{Result, ensure};
 use reqwest::Url;
 use reqwest::dns::{Addrs, Name, Resolve, Resolving};
+use tonic::transport::Uri;
 
 /// How near to the worker an address is.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -21,6 +23,17 @@ pub(super) enum Reach {
 
 const TOO_NEAR: &str = "its address is more private than the coordinator's. If the bucket is on \
                         this worker's private network, give --allow-private-store";
+
+/// The names of the owner's HTTP proxies, which may have any address.
+static PROXIES: LazyLock<Vec<String>> = LazyLock::new(|| {
+    let names = ["http_proxy", "https_proxy", "all_proxy"].into_iter();
+    let urls = names.flat_map(|it| [it.to_owned(), it.to_uppercase()]).flat_map(std::env::var);
+    urls.filter_map(|it| Some(it.parse::<Uri>().ok()?.host()?.to_lowercase())).collect()
+});
+
+fn is_proxy(host: &str) -> bool {
+    PROXIES.iter().any(|it| it == host)
+}
 
 impl Reach {
     /// `None` where no bucket can be, as at a link-local address.
@@ -52,14 +65,15 @@ impl Reach {
     pub fn check(self, url: &str) -> Result<Url> {
         let url = Url::parse(url)?;
         let address = url.host_str().unwrap_or_default().trim_matches(['[', ']']).parse().ok();
-        ensure!(address.is_none_or(|it| self.covers(it)), TOO_NEAR);
+        let is_checked_later = self == Self::ThisMachine || !url.domain().is_some_and(is_proxy);
+        ensure!(address.map_or(is_checked_later, |it| self.covers(it)), TOO_NEAR);
         Ok(url)
     }
 }
 
 impl Resolve for Reach {
     fn resolve(&self, name: Name) -> Resolving {
-        let reach = *self;
+        let reach = if is_proxy(name.as_str()) { Self::ThisMachine } else { *self };
         Box::pin(async move {
             let all = tokio::net::lookup_host((name.as_str(), 0)).await?;
             let allowed: Vec<SocketAddr> = all.filter(|it| reach.covers(it.ip())).collect();
