@@ -7,6 +7,7 @@
 **Cause.** The workers of a cell that did not answer counted as absent, and were given up after 30 s.
 
 **Fix.** A machine is given up only by readings in which every cell has answered. A capacity of `learning` may also mean a new leader, so the autoscaler then tries a drain, which needs all cells.
+The first fix also never replaced a machine that failed to join meanwhile. An independent test found that, and it now counts as missing.
 
 **Cost.** While a cell is away, missing machines are replaced up to the ceiling, and a dead one stays rented.
 

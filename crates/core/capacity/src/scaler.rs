@@ -237,9 +237,13 @@ impl Scaler {
                     self.no_shows = Backoff::default();
                     Phase::Working { absent: Duration::ZERO }
                 }
-                (Phase::Starting { until: due }, false) if has_all_cells && now >= due => {
+                (Phase::Starting { until: due }, false) if now >= due => {
                     self.no_shows.failed(now);
-                    Phase::Draining { until }
+                    if has_all_cells {
+                        Phase::Draining { until }
+                    } else {
+                        Phase::Working { absent: MISSED }
+                    }
                 }
                 (Phase::Working { .. }, true) => Phase::Working { absent: Duration::ZERO },
                 (Phase::Working { absent }, false) if !has_all_cells && absent >= MISSED => *phase,

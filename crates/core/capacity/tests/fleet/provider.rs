@@ -75,6 +75,15 @@ fn the_machines_of_a_cell_that_is_away_are_replaced_but_not_given_up() {
 }
 
 #[test]
+fn a_machine_that_never_joins_is_replaced_while_a_cell_is_away() {
+    let mut world = World::new(8, 0);
+    (world.bounds.least, world.faults.no_show, world.is_cell_away) = (1, 1.0, true);
+    world.restart_scaler();
+    world.run(310);
+    assert_eq!(world.starts, 2);
+}
+
+#[test]
 fn dead_machines_are_replaced_within_seconds_and_then_stopped() {
     let mut world = busy_world(500);
     let starts = world.starts;
