@@ -40,12 +40,16 @@ impl Listed {
     /// A mistake elsewhere in the file must not keep alive a token that was taken out, or commented
     /// out. A file that names no token at all is no edit of the last one, and changes nothing.
     fn still_in(&self, unsound: &str) -> Option<Self> {
-        let pieces = unsound.lines().flat_map(|line| {
-            let pieces = line.split(['"', '\'']).zip([false, true].into_iter().cycle());
-            pieces.take_while(|(piece, is_quoted)| *is_quoted || !piece.contains('#'))
-        });
-        let named: HashSet<_> =
-            pieces.flat_map(|(piece, _)| [piece.to_lowercase(), Tokens::hash(piece)]).collect();
+        let mut named = HashSet::new();
+        for mut line in unsound.lines() {
+            while let Some(at) = line.find(['"', '\'', '#'])
+                && let (quote @ ("\"" | "'"), rest) = line[at..].split_at(1)
+            {
+                let piece;
+                (piece, line) = rest.split_once(quote).unwrap_or((rest, ""));
+                named.extend([piece.to_lowercase(), Tokens::hash(piece)]);
+            }
+        }
         let mut callers = self.callers.clone();
         callers.retain(|hash, _| named.contains(hash));
         (!callers.is_empty()).then(|| Self { callers, shares: self.shares.clone() })
@@ -284,6 +288,14 @@ impl Caller {
 #[cfg(test)]
 mod tests {
     use super::Holders;
+
+    #[test]
+    fn an_unsound_file_keeps_the_tokens_that_it_still_quotes() {
+        let kept = r#"operators = ["it's-a-long-#-token", 'a-"quoted"-long-token']"#;
+        let last = Holders::parse(&format!("{kept}\nmarkets = ['0123456789abcdef']")).unwrap();
+        let now = last.still_in(&format!("oops\n{kept} # '0123456789abcdef'")).unwrap();
+        assert!(now.callers.into_values().eq([const { super::Caller::Operator }; 2]));
+    }
 
     #[test]
     fn unsafe_tenants_files_are_refused_without_quoting_a_token() {
