@@ -1,7 +1,7 @@
 //! Power is lost on every Garage node, the moment that a put has returned.
 
 use std::fs::{self, File};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
@@ -84,9 +84,22 @@ fn database(node: &Member) -> PathBuf {
     node.disk().join("meta/db.lmdb/data.mdb")
 }
 
+fn drop_unsynced_blocks(folder: &Path) {
+    const SYNCED: u32 = 0o5000;
+    for entry in fs::read_dir(folder).unwrap().map(Result::unwrap) {
+        let file = entry.metadata().unwrap();
+        if file.is_dir() {
+            drop_unsynced_blocks(&entry.path());
+        } else if entry.file_name().len() == 64 && file.mode() & SYNCED != SYNCED {
+            fs::remove_file(entry.path()).unwrap();
+        }
+    }
+}
+
 fn lose_power(node: &Member) {
     node.kill();
     fs::remove_file(slow(node)).unwrap();
+    drop_unsynced_blocks(&node.disk().join("data"));
     let synced = fs::read(database(node).with_extension("mdb.synced")).unwrap();
     File::options().write(true).open(database(node)).unwrap().write_all_at(&synced, 0).unwrap();
 }
