@@ -144,7 +144,7 @@ pub(super) async fn choose(
                 break;
             }
             Held::Alarm => {
-                "both stores have been put back: a witness has seen marks that they lack"
+                "the bucket or both stores have been put back: a witness has seen marks that they lack"
             }
             Held::Nothing => "the bucket's latest mark holds no records that can be read",
         };

@@ -109,7 +109,14 @@ async fn no_worker_of_one_service_stops_a_second_that_is_in_use_with_the_same_ke
     assert!(!a_late_token_stops_a_newer_deployment().await);
 }
 
-/// As the test before shows, a witness that returns late could not stop it.
+/// The founder kept `--found`, and lost its own disk with both stores. Its inputs are those of the test before.
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn a_late_witness_stops_a_service_that_was_founded_again() {
+    assert!(a_late_token_stops_a_newer_deployment().await, "known issue: it uses numbers again");
+}
+
+/// As the tests before show, a witness that returns late could not stop it.
 #[tokio::test]
 async fn none_is_founded_without_the_operators_word() {
     let stores = Stores::new().await;

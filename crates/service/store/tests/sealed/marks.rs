@@ -1,6 +1,6 @@
 //! The marks and the archive in the bucket.
 
-use shardproof_store::{Archive, REBUILT, Term, Write};
+use shardproof_store::{Archive, Error, MARKS, REBUILT, Term, Write};
 
 use crate::rig::{Stores, put};
 
@@ -71,4 +71,23 @@ async fn old_marks_are_deleted() {
     }
     assert!((64..=128).contains(&stores.blobs.list("deployment").await.unwrap().len()));
     stores.open().await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_bucket_that_is_emptied_under_a_term_does_not_pass_for_a_sound_one() {
+    let stores = Stores::new().await;
+    let term = stores.open().await.unwrap().0;
+    term.commit(vec![put("job/0", "live")]).await.unwrap();
+    for _ in 0..3 {
+        term.mark().await.unwrap();
+    }
+    let latest = stores.blobs.list(MARKS).await.unwrap().pop().unwrap();
+    stores.blobs.delete(&latest).await.unwrap();
+    term.mark().await.expect("the loss of one mark stops nobody");
+
+    stores.blobs.delete_prefix(MARKS).await.unwrap();
+    assert!(matches!(term.mark().await, Err(Error::Refused(_))));
+    assert!(matches!(stores.open().await, Err(Error::Refused(_))));
+    let restoring = stores.look().await.unwrap();
+    assert!(!restoring.is_in_step() && restoring.records().contains_key("job/0"));
 }
