@@ -89,10 +89,15 @@ impl Stores {
         environment(&self.config)
     }
 
-    /// Settings that reach only the etcd member and the Garage node of one index.
+    /// Settings that reach only the etcd member and the Garage node of one index. That node is named
+    /// three times, so that it answers from its own disk.
     pub fn config_through(&self, index: usize) -> StoreConfig {
         let only = |urls: &[String]| vec![urls[index].clone()];
-        StoreConfig { etcd: only(&self.config.etcd), s3: only(&self.config.s3), ..self.config() }
+        StoreConfig {
+            etcd: only(&self.config.etcd),
+            s3: vec![self.config.s3[index].clone(); 3],
+            ..self.config()
+        }
     }
 
     /// Waits until every member serves, which one that is catching up does not.

@@ -8,7 +8,7 @@ use crate::metadata::{Embedded, Etcd};
 use crate::{Blobs, Error, Metadata};
 
 /// Where the stores are.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct StoreConfig {
     /// For the embedded stores, and for what a coordinator keeps on its own disk.
     pub dir: PathBuf,
@@ -42,7 +42,7 @@ pub struct StoreConfig {
 }
 
 /// A string that stays out of logs.
-#[derive(Clone)]
+#[derive(Clone, PartialEq)]
 pub struct Secret(pub String);
 
 impl fmt::Debug for Secret {

@@ -33,6 +33,13 @@ fn delete(file: &Path) {
     fs::remove_file(file).unwrap();
 }
 
+/// Both of its copies.
+fn a_pack_in(upload: &Path) -> [PathBuf; 2] {
+    let mut files = fs::read_dir(upload).unwrap().map(|file| file.unwrap().path());
+    let pack = files.find(|file| file.to_string_lossy().contains("/pack-")).unwrap();
+    ["", "copy"].map(|ending| pack.with_extension(ending))
+}
+
 impl Service {
     pub async fn cut_key(&self) -> CutKey {
         let path = format!("/v1/circuits/{}/cut-key", self.circuit);
@@ -159,10 +166,9 @@ async fn blobs_that_give_errors_keep_nobody_from_leading_and_are_mended_as_other
     service.submit(0, 0).await.unwrap();
     service.cluster.coordinators[0].process.kill();
     let upload = fs::read_dir(service.blob(keys::UPLOADS)).unwrap().next().unwrap().unwrap();
-    let mut files = fs::read_dir(upload.path()).unwrap().map(|file| file.unwrap().path());
-    let pack = files.find(|file| file.to_string_lossy().contains("/pack-")).unwrap();
+    let [pack, copy] = a_pack_in(&upload.path());
     let first_copy = service.blob(&keys::key(Digest::of(&cut_key.to_bytes())));
-    [&first_copy, &pack].into_iter().for_each(|file| make_unreadable(file).unwrap());
+    [&first_copy, &pack, &copy].into_iter().for_each(|file| make_unreadable(file).unwrap());
     service.cluster.coordinators[0].process.restart().unwrap();
     service.cluster.fleet.add(vec![Role::Worker]).unwrap();
     service.waits_for(0, pack.strip_prefix(service.blob("")).unwrap().to_str().unwrap()).await;
@@ -202,6 +208,23 @@ async fn a_sound_copy_is_served_before_the_errors_of_the_other_are_believed() {
 }
 
 #[tokio::test]
+async fn no_one_bad_file_loses_an_acknowledged_witness() {
+    let service = Service::start(Shape { workers: 0, ..SMALL }).await;
+    let harms: [fn(&Path); _] = [flip, cut_short, delete, |file| make_unreadable(file).unwrap()];
+    let batches = 0..harms.len() as u64;
+    service.submit_each(batches.clone()).await;
+    service.cluster.coordinators[0].process.kill();
+    for (upload, harm) in fs::read_dir(service.blob(keys::UPLOADS)).unwrap().zip(harms) {
+        harm(&a_pack_in(&upload.unwrap().path())[0]);
+    }
+    service.cluster.coordinators[0].process.restart().unwrap();
+    service.cluster.fleet.add(vec![Role::Worker]).unwrap();
+    for batch in batches {
+        service.proved(batch, batch).await;
+    }
+}
+
+#[tokio::test]
 async fn the_same_witness_again_mends_a_pack() {
     for harm in HARMS {
         let service = Service::start(Shape { workers: 0, ..MIXED }).await;
@@ -212,11 +235,10 @@ async fn the_same_witness_again_mends_a_pack() {
             let witness = service.witness(batch);
             service.alice.submit(service.circuit, batch, &witness, by(slicing)).await.unwrap();
             let upload = uploads().find(|dir| !lost.iter().any(|file| file.starts_with(dir)));
-            let mut files = fs::read_dir(upload.unwrap()).unwrap().map(|file| file.unwrap().path());
-            let file = files.find(|file| file.to_string_lossy().contains("/pack-"));
-            lost.push(file.unwrap());
+            let [pack, copy] = a_pack_in(&upload.unwrap());
+            [&pack, &copy].into_iter().for_each(|file| harm(file));
+            lost.push(pack);
         }
-        lost.iter().for_each(|file| harm(file));
         // The leader that wrote the packs would prove from its memory.
         service.cluster.coordinators[0].process.restart().unwrap();
         service.cluster.fleet.add(vec![Role::Worker]).unwrap();

@@ -95,6 +95,11 @@ impl Blobs {
     }
 }
 
-fn worse(first: Error, second: Error) -> Error {
-    if second.is_loss() { first } else { second }
+/// The error of a blob whose copies have both failed.
+pub(super) fn worse(first: Error, second: Error) -> Error {
+    if second.is_loss() || matches!(first, Error::Unreadable(_)) && second.needs_mending() {
+        first
+    } else {
+        second
+    }
 }

@@ -38,6 +38,11 @@ impl Folder {
         Ok(Self { root, reserve, objects })
     }
 
+    /// Whether it is a coordinator's own, and not a backup.
+    pub(super) fn is_embedded(&self) -> bool {
+        self.reserve.is_some()
+    }
+
     /// Makes a write of this key, with the reserve if it may have that.
     pub(super) async fn write<F>(&self, key: &str, ask: impl Fn(Objects) -> F) -> Result<(), Error>
     where

@@ -17,6 +17,7 @@ use reqwest::header::{CONTENT_LENGTH, HeaderMap};
 
 use crate::progress::Progress;
 
+const GARAGE_NODES: usize = 3;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// A write is handed to its socket in pieces, to see it move.
 const PIECE_BYTES: usize = 64 << 10;
@@ -51,8 +52,15 @@ pub(super) async fn heard<F: Future>(request: F) -> (F::Output, Heard) {
 pub(super) struct Link(pub(super) reqwest::Client);
 
 impl Link {
-    pub(super) fn new(authorities: &[u8]) -> reqwest::Result<Self> {
+    /// A node of our Garage answers from its own disk. If we have too few `endpoints` to ask each
+    /// node, we have it ask its peers. Other stores ignore that header.
+    pub(super) fn new(authorities: &[u8], endpoints: usize) -> reqwest::Result<Self> {
+        let mut headers = HeaderMap::new();
+        if endpoints < GARAGE_NODES {
+            headers.insert("x-shardproof-majority", 1.into());
+        }
         let client = reqwest::Client::builder()
+            .default_headers(headers)
             .tls_certs_merge(reqwest::Certificate::from_pem_bundle(authorities)?)
             .connect_timeout(CONNECT_TIMEOUT)
             .user_agent("shardproof")

@@ -11,6 +11,8 @@ mod fetching;
 mod folder;
 mod length;
 mod link;
+mod mirror;
+mod moving;
 mod parts;
 mod rations;
 mod reading;
@@ -38,6 +40,7 @@ use crate::{Error, StoreConfig};
 use cache::Cache;
 pub use copies::copy_key;
 use folder::Folder;
+use moving::Movable;
 use parts::Held;
 pub use parts::{part_key, split_key};
 use s3::S3;
@@ -57,7 +60,7 @@ type Objects = Arc<dyn ObjectStore>;
 /// The blob store: a folder, S3 or memory. Clones share it.
 #[derive(Clone)]
 pub struct Blobs {
-    backend: Arc<Backend>,
+    backend: Movable,
     cache: Option<Arc<Cache>>,
     held: Arc<Held>,
     suspicions: Arc<Suspicions>,
@@ -103,7 +106,7 @@ impl Blobs {
 
     fn on(backend: Backend) -> Self {
         Self {
-            backend: Arc::new(backend),
+            backend: Movable::new(backend),
             cache: None,
             quorum: Quorum::All,
             held: Arc::new(Held::new()),
@@ -180,6 +183,10 @@ impl Blobs {
     /// Returns once the bytes are durable. A reader sees all of them or none.
     /// They replace any other bytes under this key.
     pub async fn put(&self, key: &str, bytes: Bytes) -> Result<(), Error> {
+        // The copy comes first, so that whoever finds the blob can rely on both.
+        if self.is_mirrored(key) {
+            self.write(&copy_key(key), bytes.clone()).await?;
+        }
         self.write_or_make_room(key, bytes).await
     }
 

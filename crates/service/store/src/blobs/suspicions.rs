@@ -102,6 +102,7 @@ impl Suspicions {
     pub(super) fn clear(&self, key: &str, part: &str) {
         let mut lately = self.lately();
         lately.absent.pop(key);
+        lately.absent.pop(part);
         lately.cut.pop(part);
     }
 

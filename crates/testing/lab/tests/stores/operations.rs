@@ -584,3 +584,40 @@ async fn stop(member: &Member) {
 pub fn copy(from: &Path, to: &Path) {
     assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_second_start_leaves_the_folder_of_the_first_alone() {
+    let (_dir, stores) = cluster().await;
+    let cases =
+        [("etcd-member", &stores.etcd, "waiting"), ("garage-node", &stores.garage, "unsynced")];
+    for (script, members, leftover) in cases {
+        let leftover = members[0].disk().join(leftover);
+        fs::write(&leftover, "").unwrap();
+        let addresses = Vec::from_iter(members.iter().map(Member::address)).join(",");
+        let mut second = tokio::process::Command::new("timeout");
+        second.args(["60", &format!("{}/../../../deploy/{script}", env!("CARGO_MANIFEST_DIR"))]);
+        second.arg("start").arg(members[0].disk()).args(["0", &addresses]);
+        second.envs(stores.environment()).env("GARAGE_RPC_SECRET", "0".repeat(64));
+        assert_eq!(second.status().await.unwrap().code(), Some(1), "{script}");
+        assert!(leftover.exists(), "{script}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_that_is_our_only_endpoint_never_says_by_itself_that_a_blob_is_absent() {
+    let (_dir, stores) = cluster().await;
+    stores.garage[0].kill();
+    let mut config = stores.config();
+    config.open().await.unwrap().1.put("blob", contents("blob", 10)).await.unwrap();
+    stores.garage.iter().for_each(Member::kill);
+    stores.garage[0].resume(None).unwrap();
+    let own_disk = stores.config_through(0).open().await.unwrap().1.hasty();
+    let is_absent = |read: Result<_, Error>| read.is_err_and(|error| error.is_loss());
+    eventually("it serves", async || is_absent(raw(&own_disk, "blob").await)).await;
+
+    config.s3.truncate(1);
+    let only = config.open().await.unwrap().1.hasty();
+    assert!(!is_absent(raw(&only, "blob").await));
+    stores.garage[1].resume(None).unwrap();
+    eventually("a peer helps", async || raw(&only, "blob").await.is_ok()).await;
+}

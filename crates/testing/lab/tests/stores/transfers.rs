@@ -360,3 +360,18 @@ async fn a_store_that_says_to_slow_down_is_asked_ever_less_often() {
         }
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn wrong_bytes_that_pass_are_no_damage() {
+    let site = Site::start().await;
+    let (bytes, reads) = (site.put("blob", 5).await, AtomicU32::new(0));
+    let wrong = "HTTP/1.1 200 OK\r\nETag: \"0\"\r\nLast-Modified: Thu, 01 Jan 1970 00:00:00 GMT\r\n\
+                 Content-Length: 5\r\nConnection: close\r\n\r\nwrong";
+    site.proxies[0].meddle(move |request| {
+        let is_wrong = request.contains("/blob") && reads.fetch_add(1, Relaxed) % 3 < 2;
+        is_wrong.then(|| Meddling::Say(wrong.into()))
+    });
+    for blobs in [site.blobs.clone(), site.blobs.hasty().impatient()] {
+        assert_eq!(blobs.get("blob", hash(&bytes)).await.as_ref(), Ok(&bytes));
+    }
+}

@@ -1,0 +1,44 @@
+//! A witness cannot be made again. S3 keeps its own copies, so only the embedded store writes each
+//! pack twice. Readers and writers see one blob.
+
+use bytes::Bytes;
+use shardproof_writes::PACK_INFIX;
+
+use super::{Backend, Blobs, copies, copy_key, split_key};
+use crate::Error;
+
+impl Blobs {
+    pub(super) fn is_mirrored(&self, key: &str) -> bool {
+        matches!(&*self.backend, Backend::Folder(folder) if folder.is_embedded())
+            && key.contains(PACK_INFIX)
+            && !key.contains(copies::SUFFIX)
+    }
+
+    /// Reads the second copy after any failure, and mends the first. The part is lost only if both are.
+    pub(super) async fn get_mirrored(
+        &self,
+        part: &str,
+        is_sound: impl Fn(&Bytes) -> bool,
+    ) -> Result<Bytes, Error> {
+        let (key, hurried) = (split_key(part).0, self.hasty().impatient());
+        let failure = match hurried.get_under(part, &is_sound).await {
+            Ok(bytes) => return Ok(bytes),
+            Err(failure) => failure,
+        };
+        let (copy, mirrored) = (copy_key(key), part.replacen(key, &copy_key(key), 1));
+        let bytes = match hurried.get_under(&mirrored, &is_sound).await {
+            Ok(bytes) => bytes,
+            Err(_) => {
+                let reads = [part, &mirrored].map(|it| self.get_under(it, &is_sound));
+                let [first, second] = reads;
+                let (first, second) = futures::join!(first, second);
+                return first.or_else(|first| second.map_err(|it| copies::worse(first, it)));
+            }
+        };
+        let is_whole = |pack: &Bytes| key.ends_with(&*blake3::hash(pack).to_hex());
+        let mend = async { self.write(key, hurried.get_under(&copy, is_whole).await?).await };
+        let mended = mend.await.is_ok();
+        tracing::warn!(mended, "{failure}, so its copy was read");
+        Ok(bytes)
+    }
+}
