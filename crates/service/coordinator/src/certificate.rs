@@ -4,12 +4,13 @@ use std::path::Path;
 use std::sync::{Arc, OnceLock};
 
 use anyhow::{Result, ensure};
+use rustls::client::{WebPkiServerVerifier, danger::ServerCertVerifier};
 use rustls::crypto::aws_lc_rs::default_provider;
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
 use rustls::server::{ClientHello, ResolvesServerCert};
 use rustls::sign::CertifiedKey;
-use rustls::{ServerConfig, SupportedProtocolVersion};
+use rustls::{RootCertStore, ServerConfig, SupportedProtocolVersion};
 use tokio_rustls::TlsAcceptor;
 
 use crate::reloading::Reloading;
@@ -50,6 +51,18 @@ impl Certificate {
     /// When it ends, in seconds since 1970.
     pub fn expiry(&self) -> i64 {
         self.0.get().expiry
+    }
+
+    /// Fails unless a caller who trusts the PEM file `authority` would accept it for `host`.
+    pub fn check_for(&self, host: &str, authority: &Path) -> Result<()> {
+        let mut roots = RootCertStore::empty();
+        roots.add_parsable_certificates(CertificateDer::pem_file_iter(authority)?.flatten());
+        let verifier =
+            WebPkiServerVerifier::builder_with_provider(roots.into(), default_provider().into());
+        let (key, name) = (self.0.get().key.clone(), host.trim_matches(['[', ']']).try_into()?);
+        let (own, others) = (key.end_entity_cert()?, &key.cert[1..]);
+        verifier.build()?.verify_server_cert(own, others, &name, &[], UnixTime::now())?;
+        Ok(())
     }
 
     /// Accepts TLS with whichever certificate is current.

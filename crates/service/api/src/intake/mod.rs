@@ -50,7 +50,7 @@ pub use keygen::choose_cut;
 pub use naming::Wishes;
 use registrar::Registrar;
 pub use setups::Setups;
-use spool::Spools;
+pub use spool::Spools;
 use upload::Progress;
 pub use window::Window;
 

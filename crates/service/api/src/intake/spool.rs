@@ -30,6 +30,7 @@ const PIECES_AHEAD: usize = 16;
 /// A disk with less room than this for spools is full.
 const LEAST_ROOM: u64 = 64 << 20;
 
+/// The folder of such files.
 #[derive(Clone)]
 pub struct Spools {
     dir: PathBuf,
@@ -63,6 +64,7 @@ impl Default for Share {
 }
 
 impl Spools {
+    /// Makes the folder anew.
     pub fn open(dir: PathBuf) -> io::Result<Self> {
         if dir.exists() {
             fs::remove_dir_all(&dir)?;

@@ -186,3 +186,42 @@ fn root_leaves_nothing_in_the_folder_of_a_coordinator_that_runs_as_another_user(
         assert_eq!(folder.path("data").read_dir().unwrap().count(), 0, "{command}");
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn it_names_settings_with_which_no_call_is_forwarded_or_no_cell_founded() {
+    let site = OnS3::start(Shape { workers: 0, ..SMALL }).await;
+    site.service.folder.run(0, "configure --hosts localhost --out other");
+    let silent = Meddler::before(&site.etcd.address).await.unwrap();
+    silent.meddle(|_| Some(Meddling::Answer(503)));
+    site.service
+        .file("cells.toml", format!("[1]\netcd = ['http://{}']", silent.address).as_bytes());
+    let tls = |scheme_and_host: &str, authority: &str| {
+        format!("--api 127.0.0.1:7400 --api-tls --advertise {scheme_and_host}:7400 {authority}")
+    };
+    let ours = "--api-ca @cluster/config/ca.pem";
+    for (flags, failed) in [
+        (tls("https://127.0.0.1", ours), None),
+        (tls("https://127.0.0.1", ""), Some("forwarding")),
+        (tls("https://127.0.0.1", "--api-ca @other/ca.pem"), Some("forwarding")),
+        (tls("https://elsewhere", ours), Some("forwarding")),
+        (tls("http://127.0.0.1", ours), Some("forwarding")),
+        (tls("127.0.0.1", ours), Some("forwarding")),
+        ("--cells 2".into(), None),
+        ("--cells 2 --cell-stores @cells.toml".into(), Some("cell")),
+    ] {
+        let found = failures(&site.service, &site.config, &format!("{TEST_SETUP} {flags}")).await;
+        assert_eq!(found, failed.as_slice(), "{flags}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn it_leaves_the_reserve_of_a_full_bucket_to_the_leader() {
+    let site = OnS3::start(Shape { workers: 0, ..SMALL }).await;
+    let blobs = site.config.open().await.unwrap().1;
+    eventually("the reserve", async || blobs.size("_reserve/room").await.is_ok()).await;
+    site.coordinator().process.kill();
+    let full = "HTTP/1.1 403 No\r\nContent-Length: 16\r\nConnection: close\r\n\r\nquota is reached";
+    site.bucket.meddle(move |it| it.starts_with("PUT").then(|| Meddling::Say(full.into())));
+    assert_eq!(failures(&site.service, &site.config, TEST_SETUP).await, ["writes"]);
+    blobs.size("_reserve/room").await.unwrap();
+}
