@@ -1,6 +1,7 @@
 //! `shardproof backup` beside a service that keeps proving, and `restore --from` on new stores.
 
 mod lost_bucket;
+mod own_stores;
 
 use std::fs;
 use std::path::Path;
@@ -235,7 +236,8 @@ async fn a_backup_names_a_damaged_witness_shard_or_bundle_and_a_restore_mends_th
     let sound = service.folder.path("sound");
     assert_eq!(lacking(&stores, ["backup", "--out"], &sound).await, (0, Vec::new()));
 
-    let all = [vec![pack], vec![shard], vec![evidence.clone(), format!("{evidence}.copy")]];
+    let twice = |key: &String| vec![key.clone(), format!("{key}.copy")];
+    let all = [twice(&pack), vec![shard], twice(&evidence)];
     for (number, (copies, is_gone)) in
         all.iter().flat_map(|it| [(it, true), (it, false)]).enumerate()
     {
@@ -438,4 +440,28 @@ async fn a_lost_bucket_gets_back_what_was_archived_only_after_the_backup() {
     assert_eq!(service.get("alice", "/v1/proofs?from=0").await.ok()["next"], 1);
     assert_eq!(service.proved(0, 0).await, proof);
     assert_eq!(operator.receipt_page(0.into()).await.unwrap(), [receipt]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_backup_leaves_a_vacant_lead_to_a_standby_that_defers() {
+    let site = OnS3::start(Shape { workers: 0, ..SMALL }).await;
+    site.coordinator().process.kill();
+    let (metadata, _) = site.config.open().await.unwrap();
+    let leader = metadata.lead("leader").await.unwrap();
+    let (is_waiting, mut waiting) = tokio::sync::watch::channel(false);
+    site.bucket.meddle(move |request| {
+        is_waiting.send_modify(|it| *it |= request.contains("/records"));
+        None
+    });
+    let elect = async {
+        waiting.wait_for(|it| *it).await.unwrap();
+        leader.resign().await;
+        metadata.defer(Duration::from_millis(400));
+        let before = metadata.peek().await.unwrap();
+        let standby = metadata.lead("standby").await.unwrap();
+        assert!(metadata.peek().await.unwrap() == before, "the backup has had a term");
+        standby.resign().await;
+    };
+    let folder = site.service.folder.path("backup");
+    tokio::join!(succeeds(&site.config, "backup", "--out", &folder), elect);
 }

@@ -10,13 +10,29 @@ use std::time::Duration;
 
 use shardproof_protocol::Id;
 use shardproof_protocol::api::ApiError;
-use shardproof_store::{SURVEYED, Sealed, SeenMarks, Term};
+use shardproof_store::{Blobs, Error, Metadata, SURVEYED, Sealed, SeenMarks, Term};
 use tokio::time::{sleep, timeout};
 
 use super::{Cells, PATIENCE, patiently, unavailable};
 use crate::{Leader, opening};
 
 const RETRY_PAUSE: Duration = Duration::from_secs(2);
+
+/// An unlisted cell's stores can be ours only if its founding was cut short, or a restore forgot it.
+async fn check_adoptable(
+    metadata: &dyn Metadata,
+    blobs: &Blobs,
+    leader: &Leader,
+) -> Result<(), Error> {
+    let records = match Sealed::peek(metadata, blobs, opening::worth, &SeenMarks::default()).await {
+        // This kind of metadata store cannot be read without a term.
+        Err(Error::Invalid(_)) => return Ok(()),
+        records => records?,
+    };
+    let is_ours = leader.is_restored() || records.is_some_and(|it| it.is_empty());
+    let why = "they hold a cell of another service; give it empty ones";
+    is_ours.then_some(()).ok_or_else(|| Error::Refused(why.into()))
+}
 
 impl Cells {
     /// Adds the cells that this coordinator's options ask for.
@@ -32,13 +48,18 @@ impl Cells {
         for cell in leader.directory().await?.count()..count {
             let found = async {
                 let (metadata, blobs) = self.site.stores(cell).await?;
-                opening::found(&*metadata, &blobs, &*leader.shop.host, SeenMarks::default()).await
+                let (host, seen) = (&*leader.shop.host, SeenMarks::default());
+                let (deployment, is_new) = opening::found(&*metadata, &blobs, host, seen).await?;
+                if !is_new {
+                    check_adoptable(&*metadata, &blobs, leader).await?;
+                }
+                Ok::<_, Error>(deployment)
             };
             let found = match timeout(3 * PATIENCE, found).await {
                 Ok(found) => found.map_err(|error| error.to_string()),
                 Err(_) => Err("its stores do not answer".into()),
             };
-            let (deployment, _) =
+            let deployment =
                 found.map_err(|why| unavailable(format!("cannot add cell {cell}: {why}")))?;
             leader.list_cell(Id(deployment.0)).await?;
         }

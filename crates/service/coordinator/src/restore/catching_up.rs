@@ -42,7 +42,8 @@ impl CatchUp {
         keys: impl Iterator<Item = &String>,
     ) -> anyhow::Result<Self> {
         let Self { mut floors, mut feed, mut fills, mut losses, .. } = Self::none(records);
-        let circuits = registrations::bring_back(archive, &records.ledger, &mut losses).await?;
+        let circuits =
+            registrations::bring_back(archive, blobs, &records.ledger, &mut losses).await?;
         let jobs = archive.list("job").await?;
         let tenants = jobs.iter().filter_map(|job| numbered(job)?.0.strip_prefix("job/"));
         let mut is_behind = !circuits.is_empty();

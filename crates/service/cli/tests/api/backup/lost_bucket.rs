@@ -97,3 +97,20 @@ async fn a_backup_has_a_retired_circuits_keys_while_a_run_awaits_its_audit() {
     run(service, &site.config, 0, "backup --out backup").await;
     assert!(service.folder.path("backup").join(shard).exists());
 }
+
+#[tokio::test]
+async fn a_restore_from_the_archive_alone_revives_no_retired_circuit() {
+    let service = &Service::start(NO_WORKERS).await;
+    let (stores, shard) = (&service.stores(), keys::key(service.cut_key().await.chunks[0].shard));
+    service.alice.retire(service.circuit).await.unwrap();
+    eventually("the deletion", async || !service.blob(&shard).exists()).await;
+    service.cluster.coordinators[0].process.kill();
+    fs::remove_dir_all(service.blob(shardproof_store::MARKS)).unwrap();
+    for file in ["metadata.redb", "metadata.copy.redb"] {
+        fs::remove_file(service.disk(file)).unwrap();
+    }
+    assert!(run_on(stores, &["restore", "--replace", "--accept-loss"]).await.status.success());
+    service.cluster.coordinators[0].process.restart().unwrap();
+    assert_eq!(service.alice.circuits().await.unwrap(), []);
+    run(service, stores, 0, "backup --out backup").await;
+}

@@ -1,0 +1,65 @@
+//! A cell whose table in `--cell-stores` changes while the coordinator runs.
+
+use std::fs;
+
+use shardproof_lab::damage::Lone;
+use shardproof_lab::scratch::Scratch;
+use shardproof_store::StoreConfig;
+
+use crate::lone::OnS3;
+use crate::service::{SMALL, Shape, eventually};
+
+struct Site {
+    first: OnS3,
+    /// With the table.
+    config: StoreConfig,
+    dir: Scratch,
+}
+
+impl Site {
+    async fn start() -> Self {
+        let dir = Scratch::new();
+        let file = dir.path().join("cells.toml");
+        fs::write(&file, "").unwrap();
+        let flag = format!("--cell-stores={}", file.display()).leak();
+        let first = OnS3::start(Shape { workers: 0, flags: flag, ..SMALL }).await;
+        let config = StoreConfig { cell_stores: Some(file), ..first.config.clone() };
+        Self { first, config, dir }
+    }
+
+    fn write_table(&self, table: &str) {
+        fs::write(self.dir.path().join("draft"), table).unwrap();
+        fs::rename(self.dir.path().join("draft"), self.dir.path().join("cells.toml")).unwrap();
+    }
+
+    /// Gives cell 1 two empty stores.
+    async fn new_stores(&self, name: &str) -> (Lone, Lone) {
+        let dir = self.dir.path().join(name);
+        fs::create_dir(&dir).unwrap();
+        let (etcd, s3) = tokio::try_join!(Lone::etcd(&dir), Lone::garage(&dir)).unwrap();
+        let [first, second] = [&etcd, &s3].map(|store| format!("['http://{}']", store.address));
+        self.write_table(&format!("[1]\netcd = {first}\ns3 = {second}"));
+        (etcd, s3)
+    }
+
+    async fn await_cell_1(&self) {
+        let is_led =
+            async || self.first.service.get("operator", "/readyz?cell=1").await.status == 200;
+        eventually("a leader of cell 1", is_led).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_cell_is_added_on_a_bucket_that_holds_another_services() {
+    let site = Site::start().await;
+    let (_etcd, s3) = site.new_stores("another").await;
+    let (metadata, blobs) = site.config.of_cell(1).unwrap().open().await.unwrap();
+    let host = &shardproof_coordinator::host::OperatingSystem;
+    shardproof_coordinator::opening::found(&*metadata, &blobs, host, <_>::default()).await.unwrap();
+    site.write_table(&format!("[1]\ns3 = ['http://{}']", s3.address));
+    site.first.service.impatient("operator").add_cells(2).await.unwrap_err();
+
+    site.write_table("");
+    site.first.service.cluster.operator().unwrap().add_cells(2).await.unwrap();
+    site.await_cell_1().await;
+}
