@@ -20,3 +20,8 @@
 **What is left.** A cell frees its reserve only when its own write fails. If an idle cell's small marks still fit, another cell's larger writes wait for its uploads to expire.
 
 **Tests.** In the store's `room.rs`: `the_tenants_of_cells_that_share_a_bucket_cannot_take_all_its_reserves`, for one to four cells, and `a_small_reserve_grows_once_there_is_room`.
+
+## A bug of the first fix
+
+An independent test of the fix used a store that refuses blobs of over 10 MiB. An outage of writes freed its small reserve, which came back only with no job live. So one waiting batch kept tenants out of a roomy bucket.
+The small reserve is now also made beside live jobs, if pieces of 6 MiB show room for two whole ones. The test is `a_store_that_takes_no_large_blob_admits_tenants_again_beside_live_jobs`.

@@ -16,6 +16,7 @@ const OVER_QUOTA: (u16, &str) = (403, "QuotaExceeded");
 struct Bucket {
     sizes: BTreeMap<String, usize>,
     limit: usize,
+    longest: usize,
     refusal: (u16, &'static str),
     deletions: usize,
     terms: Vec<Option<Arc<()>>>,
@@ -31,6 +32,7 @@ async fn serve(
     let (mut bucket, key) = (bucket.lock().unwrap(), uri.path().replace("/shardproof/", ""));
     let is_full = bucket.sizes.values().sum::<usize>() + body.len() > bucket.limit;
     let (status, text) = match method {
+        Method::PUT if body.len() > bucket.longest => (403, String::new()),
         Method::PUT if is_full || key.ends_with("cursed") => {
             (bucket.refusal.0, format!("<Error><Code>{}</Code></Error>", bucket.refusal.1))
         }
@@ -69,6 +71,7 @@ async fn start(
     let bucket = Bucket {
         sizes: BTreeMap::new(),
         limit: mib * MIB,
+        longest: usize::MAX,
         refusal,
         deletions: 0,
         terms: Vec::new(),
@@ -179,4 +182,16 @@ async fn a_process_that_holds_no_term_leaves_the_reserve_alone() {
     let (bucket, cells) = start(18, OVER_QUOTA, 1).await;
     bucket.lock().unwrap().terms.clear();
     assert_eq!(fill(&cells[0], "_doctor").await, 18 - 16);
+}
+
+#[tokio::test]
+async fn a_store_that_takes_no_large_blob_admits_tenants_again_beside_live_jobs() {
+    let (bucket, cells) = start(16, OVER_QUOTA, 1).await;
+    cells[0].put("_journals/run/0", "entry".into()).await.unwrap();
+    bucket.lock().unwrap().longest = 10 * MIB;
+    for (mib, is_short) in [(30, true), (40, false)] {
+        bucket.lock().unwrap().limit = mib * MIB;
+        drop(cells[0].keep_reserve(true).await);
+        assert_eq!(cells[0].is_short_of_room(), is_short, "{mib} MiB");
+    }
 }

@@ -69,14 +69,17 @@ impl Blobs {
         if has(TRIAL) {
             self.delete_prefix(TRIAL).await?;
         }
-        let whole = if has(WHOLE) { Ok(()) } else { self.make(WHOLE, BYTES, was_made).await };
+        let room = if was_made { BYTES } else { 0 };
+        let whole = if has(WHOLE) { Ok(()) } else { self.make(WHOLE, BYTES, room).await };
         let made = match whole {
             Ok(()) if has(SMALL) => self.delete(SMALL).await.or(Ok(())),
             Err(_) if has(SMALL) => Ok(()),
-            Err(_) if !has_live_jobs => self.make(SMALL, SMALL_BYTES, true).await,
-            whole => whole,
+            Err(_) if !has_live_jobs => self.make(SMALL, SMALL_BYTES, SMALL_BYTES).await,
+            Ok(()) | Err(Error::Full(_)) => whole,
+            // The store may have the room, and only refuse blobs of that size.
+            Err(_) => self.make(SMALL, SMALL_BYTES, BYTES + room - SMALL_BYTES).await,
         };
-        // A store that has never taken a reserve may only refuse blobs of that size.
+        // A store that has never taken a reserve may refuse even the small one for its size.
         if made.as_ref().is_err_and(|error| was_made || matches!(error, Error::Full(_))) {
             self.hold_tenants_back();
         } else {
@@ -89,11 +92,10 @@ impl Blobs {
         made
     }
 
-    /// With `must_leave_room`, as much again must be free, or tenants would fill the bucket at once.
-    async fn make(&self, reserve: &str, bytes: u64, must_leave_room: bool) -> Result<(), Error> {
+    /// So much `room` must be left beside it, or tenants would fill the bucket at once.
+    async fn make(&self, reserve: &str, bytes: u64, room: u64) -> Result<(), Error> {
         // Garage keeps the blocks of a failed write for a while. The small reserve can share those.
-        let keep = self.write(reserve, filler(WHOLE, bytes));
-        if must_leave_room { self.beside_a_trial(bytes, keep).await } else { keep.await }
+        self.beside_a_trial(room, self.write(reserve, filler(WHOLE, bytes))).await
     }
 
     /// Takes `bytes` of the bucket until `work` is done.
@@ -102,11 +104,16 @@ impl Blobs {
         bytes: u64,
         work: impl Future<Output = Result<(), Error>>,
     ) -> Result<(), Error> {
-        let trial = format!("{TRIAL}/{bytes}");
-        self.write(&trial, filler(TRIAL, bytes)).await?;
-        let done = work.await;
-        // The next `keep_reserve` deletes one that is left.
-        drop(self.delete(&trial).await);
+        let done = async {
+            for start in (0..bytes).step_by(SMALL_BYTES as usize) {
+                let piece = format!("{TRIAL}/{start}-of-{bytes}");
+                self.write(&piece, filler(&piece, SMALL_BYTES.min(bytes - start))).await?;
+            }
+            work.await
+        }
+        .await;
+        // The next `keep_reserve` deletes what is left.
+        drop(self.delete_prefix(TRIAL).await);
         done
     }
 
@@ -150,7 +157,7 @@ impl Blobs {
     /// refuses as many bytes under another name, and then still lists its reserve.
     async fn make_room_if_full(&self, bytes: u64) -> Result<(), Error> {
         if self.has_reserve().await?
-            && self.beside_a_trial(bytes, async { Ok(()) }).await.is_err()
+            && self.beside_a_trial(bytes.max(1), async { Ok(()) }).await.is_err()
             && self.has_reserve().await?
         {
             self.give_up_reserve().await?;
