@@ -8,9 +8,11 @@ use shardproof_protocol::wire::pb::{Cursor, Mail};
 use shardproof_protocol::{Promised, SignedNote};
 
 #[allow(dead_code, reason = "only the file is fuzzed")]
-#[path = "../../crates/service/worker/src/record.rs"]
-mod record;
-use record::{Entry, RECORD_FILE, Record, read_record};
+#[path = "../../crates/service/worker/src"]
+mod workers {
+    pub mod record;
+}
+use workers::record::{Entry, RECORD_FILE, Record, read_record};
 
 thread_local!(static FOLDER: tempfile::TempDir = tempfile::tempdir().unwrap());
 
