@@ -170,7 +170,8 @@ impl Intake {
             let (spools, keys) = (self.spools.clone(), self.node.key_blobs().clone());
             blocking(move || keys.shrink_cache()).await;
             let is_full = self.node.metadata.has_standbys()
-                && self.node.leader().is_ok()
+                && (self.node.leader().is_ok()
+                    || self.node.vitals.hears_pleas.load(Ordering::Relaxed))
                 && blocking(move || spools.check_room().is_err()).await;
             self.node.vitals.disk_full.store(is_full, Ordering::Relaxed);
         }
