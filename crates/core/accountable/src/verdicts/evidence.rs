@@ -3,6 +3,7 @@
 use alloc::vec::Vec;
 use bytes::Bytes;
 use shardproof_circuit::Digest;
+use shardproof_prover::Answer;
 use shardproof_verifier::DecodeError;
 use shardproof_verifier::encoding::Reader;
 
@@ -85,6 +86,13 @@ impl Evidence {
         let held = request.reads().map(|input| input.digest).zip(inputs);
         let mut judge = Judge::new(&request, held).map_err(Mistrial::from)?;
         let (verdict, _) = judge.convict(&request, reply)?.ok_or(Acquittal::Truthful)?;
+        // Builds from before tags 6 and 7 gave the answers of those under tags 4 and 5.
+        if !request.is_extended && matches!(judge.truth(&request)?, Answer::Refusal(_)) {
+            let theirs = judge.truth(&Request { is_extended: true, ..request })?;
+            if Digest::of(&theirs.to_bytes()) == verdict.lie() {
+                return Err(Acquittal::Truthful);
+            }
+        }
         Ok(verdict)
     }
 }

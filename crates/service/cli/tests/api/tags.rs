@@ -62,13 +62,17 @@ fn an_earlier_judge_agrees_with_ours_or_cannot_read_the_request() {
             let theirs = Command::new(&earlier).args(["evidence", "verify"]).arg(&bundle).output();
             let ours = Evidence::from_bytes(&bytes).unwrap().verify().map_or(ACQUITS, |_| CONVICTS);
             let theirs = theirs.unwrap().status.code().unwrap();
-            assert!(theirs == ours || (is_new && theirs == CANNOT_READ), "{theirs}");
+            // The earlier judge knows no such shard, and so takes its true answer for a lie.
+            let due = if tag >= 6 && *answer == wires { CONVICTS } else { ours };
+            assert!(theirs == if is_new { CANNOT_READ } else { due }, "{theirs}");
             ours
         };
         let of_both = |request| [&wires, &refusal].map(|answer| verdict(request, answer));
         assert_eq!(of_both(&asked), [ACQUITS, CONVICTS]);
         if tag >= 6 {
-            assert_eq!(of_both(&unextended), [CONVICTS, ACQUITS]);
+            // Honest builds have given each of these, and none any other.
+            assert_eq!(of_both(&unextended), [ACQUITS, ACQUITS]);
+            assert_eq!(verdict(&unextended, &Answer::Refusal(Refusal::MalformedSlice)), CONVICTS);
         }
     }
 }
