@@ -17,4 +17,4 @@ If they are honest, it is proved. If they lie or cannot get the key, it fails wi
 
 **Test.** `but_a_job_that_nobody_else_answers_is_given_to_it_and_ends` in the coordinator's `late_trials.rs`.
 
-**Cost.** A benched liar can fail a job that has stood still for eight allowances. It is convicted once the tenant does what the failure says.
+**Cost.** A benched liar could fail such a job, until [a later fix](benched-liar-fails-a-job.md).

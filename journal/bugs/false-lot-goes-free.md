@@ -15,4 +15,4 @@ Doubts that format 8 recorded are still read from the bucket.
 
 **Cost.** A false lot stays in the metadata store and its marks until the verdict, which is usually under a second. While 8 MiB of them wait, no lot goes out, and the leader calculates witnesses itself.
 
-**Test.** `a_false_lot_on_record_convicts_though_nothing_of_it_is_in_the_bucket`. The script that showed the bug waited for the refused PUT of the bundle, which is gone. A copy that also refuses evidence, and waits for either PUT, shows the bug before the fix and holds after it.
+**Test.** `a_false_lot_on_record_convicts_though_nothing_of_it_is_in_the_bucket`. The script that showed the bug waited for the refused PUT of the bundle, which is gone. A copy that refuses evidence too, spares the batch's own upload, and waits for any refusal, shows the bug before the fix and holds after it.

@@ -10,4 +10,6 @@
 
 **Fix.** Under tags 4 and 5, exactly the shards that use an extension are malformed. Circuits in the quintic and `lookups` layouts are asked under tags 6 and 7, which 80150ee cannot read. The check runs for each request, since a worker's cache serves all tags. `cli/tests/api/tags.rs` gives the same bundles to both builds' judges.
 
+**The builds in between.** Workers later than 80150ee and earlier than this fix gave the extended answer under tags 4 and 5, and our judge convicted them for it. A reading of the changelog found that. The judge now acquits that answer as well as the refusal. No coordinator asks such a request, so no liar gains by it. The same test shows it.
+
 **Also seen.** Tag 4 now decodes with several bases or a query about lanes. 80150ee neither signs nor judges those, so the builds cannot disagree on them.

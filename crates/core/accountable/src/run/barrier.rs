@@ -92,7 +92,7 @@ impl Seat {
         self.request.as_ref().is_some_and(|(_, digest)| *digest == request)
     }
 
-    fn answered(&self) -> Option<&Answered> {
+    pub fn answered(&self) -> Option<&Answered> {
         if let State::Answered(answered) = &self.state { Some(answered) } else { None }
     }
 }
@@ -298,7 +298,9 @@ impl Run {
         }
         let is_last = combiner.barrier() + 1 == self.assignment.plan.barriers().len();
         let summed = is_last.then(|| Passed::with_sums(&self.assignment, &self.passed));
-        self.compute(Kind::Combine(Passed { combiner, entry: Arc::new(entry) }, summed));
+        let entry = Arc::new(entry);
+        self.closed = Some((combiner.barrier(), entry.clone()));
+        self.compute(Kind::Combine(Passed { combiner, entry }, summed));
     }
 
     fn fill(&mut self, chunk: u32, answered: Answered) {

@@ -43,7 +43,7 @@ impl Passed {
     }
 }
 
-fn history(attempt: &[Passed]) -> History {
+pub(super) fn history(attempt: &[Passed]) -> History {
     attempt.iter().map(|it| (it.combiner.query().clone(), it.answers())).collect()
 }
 

@@ -17,16 +17,16 @@ use core::time::Duration;
 
 use bytes::Bytes;
 use shardproof_circuit::Digest;
-use shardproof_prover::{Answer, Array, CutKey, check_chunks};
+use shardproof_prover::{Answer, Array, CutKey, check_chunks, misfits};
 
 use super::{
     Agreement, Assignment, Balance, Computation, Finding, Findings, Journal,
-    computation::{Kind, Passed, Purpose, Trial},
+    computation::{Kind, Passed, Purpose, Trial, history},
     worklog::pass_again,
 };
 use crate::{Address, Judge, Mistrial, Reply, Request};
 
-/// What the checks make of the attempts that failed with all their answers.
+/// What the checks make of the attempts that failed with all their answers, and of one that was given up.
 #[derive(Default)]
 pub struct Inquiries {
     /// The chunks that have an answer known to be false, or that fail a check.
@@ -85,8 +85,16 @@ impl Journal {
             }
         }
         attempts.truncate(self.failed.len() + usize::from(!is_proved));
-        attempts.retain(|(passed, _)| passed.len() == assignment.plan.barriers().len());
-        let mut all = Inquiries::default();
+        let (mut all, barriers) = (Inquiries::default(), assignment.plan.barriers().len());
+        // The run ended in this attempt, so only some of the checks can be made.
+        if let Some((passed, _)) = attempts.last().filter(|_| !is_proved)
+            && (assignment.plan.helper_barrier() + 2..barriers).contains(&passed.len())
+        {
+            let chunks = misfits(&assignment.key, assignment.array(), &history(passed)).into_iter();
+            let open = chunks.filter_map(|it| Inquiry::new(assignment, it, passed, None, &truths));
+            all.open.extend(open.map(|inquiry| Inquiry { fails: true, ..inquiry }));
+        }
+        attempts.retain(|(passed, _)| passed.len() == barriers);
         for (passed, findings) in attempts {
             let replies = passed.iter().flat_map(|it| it.entry.iter()).flat_map(|it| &it.reply);
             all.covered.extend(replies.map(|it| (it.worker(), it.request())));

@@ -47,6 +47,12 @@ pub enum Head {
     },
     /// It says nothing itself. A store keeps in it what does not fit in the record that follows.
     Piece,
+    /// The run has ended with these answers taken, and their barrier not on record. Its body has
+    /// their signatures, so that they can be audited and paid.
+    Unfinished {
+        /// Its place in the plan.
+        barrier: usize,
+    },
 }
 
 /// The part of a record that serves blame and pay.
@@ -164,7 +170,7 @@ pub struct Journal {
     pub(crate) passed: Vec<(Vec<Pin>, Option<Arc<Entry>>)>,
     /// The oldest first.
     pub(crate) failed: Vec<FailedAttempt>,
-    /// What is left of the replies that were lost, in any attempt. Each has its barrier.
+    /// What is left of the replies that were lost, in any attempt, or whose barrier never passed. Each has its barrier.
     pub(crate) lost: Vec<(usize, Arc<Signatures>)>,
 }
 
@@ -204,6 +210,11 @@ impl Journal {
                 let findings = if let Some(Body::Findings(all)) = body { Some(all) } else { None };
                 self.failed.push(FailedAttempt { entries: self.entries(), findings });
                 self.passed.truncate(barrier);
+            }
+            Head::Unfinished { barrier } => {
+                if let Some(Body::Signatures(signatures)) = body {
+                    self.lost.push((barrier, signatures));
+                }
             }
             Head::Piece => {}
         }

@@ -14,6 +14,7 @@ mod durable;
 mod early;
 mod inquiries;
 mod journal;
+mod unfinished;
 mod worklog;
 
 use alloc::{
@@ -56,6 +57,8 @@ pub struct Run {
     journal: Journal,
     passed: Vec<Passed>,
     barrier: Option<Barrier>,
+    /// The barrier that has all its answers, until it is saved.
+    closed: Option<(usize, Arc<Entry>)>,
     blame: Option<Blame>,
     early: Option<Early>,
     /// Whether that has ended the attempt, and the next has not begun.
@@ -135,6 +138,7 @@ impl Run {
             journal,
             passed: Vec::new(),
             barrier: None,
+            closed: None,
             blame: None,
             early: None,
             is_cut_short: false,
@@ -352,6 +356,7 @@ impl Run {
     }
 
     fn save(&mut self, records: Vec<Record>, next: Next) {
+        self.closed = None;
         records.iter().for_each(|record| self.journal.push(record.clone()));
         self.outputs.push_back(Output::Save(records, next));
     }

@@ -35,6 +35,8 @@ const PATIENCE: Time = 24 * 3600 * SECOND;
 pub struct KeyWait {
     key: Digest,
     since: Time,
+    /// When the run will have waited for a day, under this leader and earlier ones.
+    day_ends: Time,
     /// When the run's receipt next tries to do without it.
     overdue_at: Time,
     /// The signers of the doubted replies that the task judges. An audit finds all other suspects.
@@ -79,9 +81,21 @@ impl Proving {
             return self.retire(task.number);
         };
         self.bench(cut, suspect, &barred);
-        let (overdue_at, doubted) = (since + PATIENCE, doubted(&task.work));
-        let wait =
-            KeyWait { key, since, overdue_at, doubted, suspect, barred, run, tenant, cut, upload };
+        let day_ends = since + self.patience_left(run, PATIENCE);
+        let (overdue_at, doubted) = (day_ends, doubted(&task.work));
+        let wait = KeyWait {
+            key,
+            since,
+            day_ends,
+            overdue_at,
+            doubted,
+            suspect,
+            barred,
+            run,
+            tenant,
+            cut,
+            upload,
+        };
         let wait = self.key_waits.entry(task.number).or_insert(wait);
         let waited = self.now - wait.since;
         if wait.overdue_at <= self.now {
@@ -122,7 +136,12 @@ impl Proving {
 
     /// Whether it has lacked one for so long that no other run's receipt waits for its audit.
     pub(super) fn has_long_lacked_a_key(&self, run: Id) -> bool {
-        self.key_waits_of(run).any(|wait| wait.since + PATIENCE <= self.now)
+        self.key_waits_of(run).any(|wait| wait.day_ends <= self.now)
+    }
+
+    /// Each with its run, and how much of the day has passed.
+    pub(super) fn waits_for_keys(&self) -> impl Iterator<Item = (Id, Time)> {
+        self.key_waits.values().map(|it| (it.run, PATIENCE - it.day_ends.saturating_sub(self.now)))
     }
 
     /// Those whose doubted replies in this run cannot be judged until a key is mended.

@@ -15,7 +15,8 @@ use crate::{records::RunRecord, time::Time};
 
 /// An unproved run whose audit has lacked a slice.
 pub struct SliceWait {
-    since: Time,
+    /// When its receipt waits no longer.
+    ends: Time,
     /// What the audit found without it.
     clearance: Clearance,
     /// The stand-ins that did not have it either.
@@ -35,10 +36,18 @@ fn is_alike(own: &RunRecord, other: &RunRecord) -> bool {
 
 impl Proving {
     pub(super) fn await_witness(&mut self, run: Id, clearance: Clearance, tried: Option<Id>) {
-        let first = SliceWait { since: self.now, clearance, tried: [].into(), is_resumed: false };
+        let ends = self.now + self.patience_left(run, self.rules.wait_for_witness);
+        let first = SliceWait { ends, clearance, tried: [].into(), is_resumed: false };
         let wait = self.slice_waits.entry(run).or_insert(first);
         wait.tried.extend(tried);
         wait.is_resumed = false;
+    }
+
+    /// Each run, with how much of its time has passed.
+    pub(super) fn waits_for_slices(&self) -> impl Iterator<Item = (Id, Time)> {
+        let waited =
+            |it: &SliceWait| self.rules.wait_for_witness - it.ends.saturating_sub(self.now);
+        self.slice_waits.iter().map(move |(&run, wait)| (run, waited(wait)))
     }
 
     /// A run whose witness this one's audit has yet to try.
@@ -66,8 +75,7 @@ impl Proving {
                 wait.is_resumed = true;
                 self.audits.enqueue(run);
             } else if !self.audits.unsolved.contains(&run)
-                && (is_final(tenant, *batch)
-                    || self.now - wait.since >= self.rules.wait_for_witness)
+                && (is_final(tenant, *batch) || wait.ends <= self.now)
             {
                 self.audits.cleared.insert(run, wait.clearance.clone());
                 self.account(run);

@@ -9,6 +9,7 @@ mod damaged_keys;
 mod doubts;
 mod lost_slices;
 mod lots;
+mod patience;
 mod places;
 mod receipts;
 mod runs;
@@ -53,6 +54,8 @@ use crate::{
 };
 
 const TASK_RETRY_DELAY: Time = 250 * MILLISECOND;
+/// A panic may come again, but it may also have been for want of a thread.
+const AFTER_A_PANIC: Time = 60 * SECOND;
 
 /// How runs are proved.
 #[derive(Clone, Debug)]
@@ -147,6 +150,8 @@ pub struct Proving {
     audits: Audits,
     /// By the task that waits.
     key_waits: BTreeMap<u64, KeyWait>,
+    /// How long each run's receipt had waited for damaged data, as it is on record.
+    waited: BTreeMap<Id, Time>,
     /// The runs whose receipts no longer wait for those tasks.
     overdue: BTreeSet<Id>,
     /// By run.
@@ -176,6 +181,7 @@ impl Proving {
         let ProvingRecords {
             journals,
             unsolved,
+            waited,
             doubts,
             mut strays,
             mut verdicts,
@@ -209,6 +215,7 @@ impl Proving {
             tasks: BTreeMap::new(),
             tasks_so_far: 0,
             key_waits: BTreeMap::new(),
+            waited,
             overdue: BTreeSet::new(),
             slice_waits: BTreeMap::new(),
             benched: BTreeMap::new(),
@@ -267,10 +274,15 @@ impl Proving {
             }
             (Ok(Done::Drafted(draft)), _) => self.drafted(*draft),
             (Ok(Done::Signed(receipts)), _) => self.signed(receipts),
-            // Its journal stays, for a leader whose code is mended.
-            (Err(Setback::Bug(error)), work @ (Work::Account(_) | Work::Sign(_))) => {
-                tracing::error!(run = %id, "its receipt is left to the next leader: {error}");
-                self.feed.put_off(work);
+            (Err(Setback::Bug(error)), Work::Account(_) | Work::Sign(_)) => {
+                tracing::error!(run = %id, "its receipt will be tried again: {error}");
+                return self.stall(task, AFTER_A_PANIC);
+            }
+            (Err(error), Work::MakeSpares(_) | Work::KeepSpare(..))
+                if !(matches!(error, Setback::Passing(_)) && self.may_need_spares(id)) =>
+            {
+                tracing::error!(run = %id, "a chunk in doubt gets no spare copy of its slices: {error}");
+                self.spares_made(id, Vec::new());
             }
             (Err(error), Work::Account(_) | Work::Sign(_))
             | (Err(error @ Setback::Passing(_)), _) => {
@@ -279,10 +291,6 @@ impl Proving {
             }
             (Ok(Done::KeyMended), _) => {}
             (Ok(Done::SparesMade(lost)), _) => self.spares_made(id, lost),
-            (Err(error), Work::MakeSpares(_) | Work::KeepSpare(..)) => {
-                tracing::error!(run = %id, "a chunk in doubt gets no spare copy of its slices: {error}");
-                self.spares_made(id, Vec::new());
-            }
             // The proof will fail with all its answers on record, and blame then lacks the same.
             (Err(error), Work::Compute(it)) if it.computation.is_early() => {
                 tracing::warn!(run = %id, "a chunk cannot be replayed early: {error}");
@@ -291,8 +299,10 @@ impl Proving {
             (Err(error @ Setback::LostKey(key, _)), _) => return self.lacks_key(task, key, error),
             // Without its audit the receipt would pay a liar, or leave honest workers unpaid.
             (Err(error), Work::Audit(audit)) => {
-                tracing::error!(run = %id, "its audit is left to the next leader: {error}");
+                tracing::error!(run = %id, "its audit will be tried again: {error}");
                 self.audits.end(audit);
+                self.try_again(AFTER_A_PANIC, task, false);
+                return self.start_what_waits();
             }
             (Err(error @ Setback::Lost(_)), _) => {
                 self.put_off_trials(&task);
@@ -346,6 +356,7 @@ impl Proving {
         self.start_audit();
         self.release_suspects();
         self.review_spares();
+        self.record_waits();
         while let Some((_, task, is_later)) = self.stalled.pop_front_if(|it| it.0 <= self.now) {
             if let Work::Account(_) = task.work {
                 self.retire(task.number);

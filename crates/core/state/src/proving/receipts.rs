@@ -80,7 +80,7 @@ impl Feed {
 fn weight(journal: &Journal) -> usize {
     let chunks = journal.readable().find_map(|entry| match &entry.head {
         Head::Passed { answers, .. } => Some(answers.len()),
-        Head::Rewound { .. } | Head::Piece => None,
+        Head::Rewound { .. } | Head::Piece | Head::Unfinished { .. } => None,
     });
     chunks.unwrap_or(0).clamp(CHUNKS_A_RUN.0, CHUNKS_A_RUN.1)
 }
@@ -213,6 +213,7 @@ impl Proving {
         self.feed.in_memory.remove(&run);
         self.slice_waits.remove(&run);
         writes.push(Write::Delete(key::run(run)));
+        writes.extend(self.waited.remove(&run).map(|_| Write::Delete(key::waited(run))));
         writes.extend(self.drop_sliceless_doubts(run));
         writes.extend((0..journal.entries.len()).map(|n| Write::Delete(key::entry(run, n))));
         self.events.extend(writes.chunks(MAX_WRITES).map(|writes| Event::Commit(writes.to_vec())));

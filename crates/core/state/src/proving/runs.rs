@@ -22,7 +22,7 @@ use crate::{
     keys::SliceRef,
     panics::Handling,
     proofs::Proved,
-    records::{Cause, Effort, EntryRecord, Journal, RunRecord, Stored, key, put},
+    records::{Cause, Effort, EntryRecord, Journal, RunRecord, Stored, encode, key, put},
     spec::RunSpec,
     time::Time,
 };
@@ -135,6 +135,7 @@ impl Proving {
         let last = self.runs.get_mut(&id).and_then(|live| live.last.take());
         self.remember_journal(id);
         self.remember_signers(id);
+        self.record_unfinished(id);
         self.release(id);
         let Some(Journal { record, entries }) = self.journals.get_mut(&id) else {
             return Vec::new();
@@ -149,6 +150,14 @@ impl Proving {
         self.accept(acceptance.flatten());
         self.once_durable(id, Move::Account);
         writes
+    }
+
+    fn record_unfinished(&mut self, id: Id) {
+        let live = self.runs.get(&id).filter(|live| !live.is_over && self.is_live(id));
+        for record in live.map(|live| live.run.unfinished()).unwrap_or_default() {
+            let body = Stored::Inline(encode(&record.body).into());
+            self.commit_entry(id, EntryRecord { head: record.head, body, signatures: None });
+        }
     }
 
     /// Stops the workers' part in a run. Blame that has begun is finished, or a liar could escape
@@ -411,7 +420,7 @@ impl Proving {
         // Only a barrier's latest record counts.
         let barrier = |it: &EntryRecord| match it.head {
             Head::Passed { barrier, .. } => Some(barrier),
-            Head::Rewound { .. } | Head::Piece => None,
+            Head::Rewound { .. } | Head::Piece | Head::Unfinished { .. } => None,
         };
         let records = entries.iter().rev().flatten().filter(|it| it.head != Head::Piece);
         let mut attempt = records.take_while(|it| barrier(it).is_some());

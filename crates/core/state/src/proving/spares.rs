@@ -25,12 +25,15 @@ use crate::{
 const NAMING: Time = 100 * MILLISECOND;
 /// For each piece. A worker that takes longer is asked for nothing more of that run.
 const PATIENCE: Time = 5 * SECOND;
+/// A write is tried again for so long after its run has ended, or a full bucket would keep the run's
+/// witness for good.
+const WRITING: Time = 30 * SECOND;
 
 #[derive(Default)]
 pub struct Spares {
     wanted: BTreeMap<Id, Wanted>,
-    /// One at a time, since its bytes are in memory.
-    transfer: Option<Transfer>,
+    /// One for each tenant at most, since their bytes are in memory. A sender can be as slow as it likes.
+    transfers: BTreeMap<String, Transfer>,
 }
 
 /// A run with a spare that is not stored yet.
@@ -50,6 +53,7 @@ struct Wanted {
 
 /// One chunk's slices, on their way from one worker.
 struct Transfer {
+    tenant: String,
     run: Id,
     slices: Slices,
     /// The last is the sender.
@@ -120,6 +124,12 @@ impl Proving {
         wanted.lost.extend(lost.into_iter().map(|slices| (slices, Vec::new())));
     }
 
+    /// Whether a spare of this run is still worth writing again.
+    pub(super) fn may_need_spares(&self, run: Id) -> bool {
+        let ended = self.spares.wanted.get(&run).and_then(|it| it.starts_at);
+        ended.is_none_or(|at| self.now < at + WRITING)
+    }
+
     /// Whether a trial of this run may yet get the slices that it lacks.
     pub(super) fn awaits_spares(&self, run: Id) -> bool {
         self.spares.wanted.get(&run).is_some_and(|it| it.has_lost_any)
@@ -143,10 +153,11 @@ impl Proving {
 
     /// Takes a worker's answer to a recall.
     pub(crate) fn recalled(&mut self, worker: Address, recall: Recall, piece: Bytes) {
-        let is_awaited = |it: &mut Transfer| {
+        let is_awaited = |_: &String, it: &mut Transfer| {
             it.sender() == worker && it.next().is_some_and(|next| next.0 == recall)
         };
-        let Some(mut transfer) = self.spares.transfer.take_if(is_awaited) else { return };
+        let awaited = self.spares.transfers.extract_if(.., is_awaited).next();
+        let Some((_, mut transfer)) = awaited else { return };
         let fits = transfer.next().is_some_and(|next| next.1 == piece.len() as u64);
         match fits && transfer.add(&piece) {
             true => self.go_on(transfer),
@@ -160,7 +171,8 @@ impl Proving {
         match transfer.next() {
             Some((recall, _)) => {
                 self.emit(Event::Recall(transfer.sender(), recall));
-                self.spares.transfer = Some(Transfer { due: self.now + PATIENCE, ..transfer });
+                let transfer = Transfer { due: self.now + PATIENCE, ..transfer };
+                self.spares.transfers.insert(transfer.tenant.clone(), transfer);
             }
             None => {
                 let Transfer { run, slices: Slices { chunk, sources }, bytes, .. } = transfer;
@@ -186,7 +198,8 @@ impl Proving {
     }
 
     pub(super) fn review_spares(&mut self) {
-        if let Some(late) = self.spares.transfer.take_if(|it| it.due <= self.now) {
+        let late = self.spares.transfers.extract_if(.., |_, it| it.due <= self.now);
+        for (_, late) in Vec::from_iter(late) {
             self.give_up_on_sender(late);
         }
         let mut over = Vec::new();
@@ -205,24 +218,28 @@ impl Proving {
 
     /// Slices for which nobody is left to ask are given up.
     fn start_transfer(&mut self, run: Id) {
-        let Spares { wanted, transfer: None } = &mut self.spares else { return };
+        let Spares { wanted, transfers } = &mut self.spares;
         let Wanted { lost, holders, signers, .. } = wanted.entry(run).or_default();
         // Nothing would keep the folder of a run that was never acknowledged.
-        lost.retain(|_| self.journals.contains_key(&run));
-        while let Some((slices, mut asked)) = lost.pop() {
+        let Some(tenant) = self.journals.get(&run).map(|it| it.record.tenant.clone()) else {
+            return lost.clear();
+        };
+        while !transfers.contains_key(&tenant)
+            && let Some((slices, mut asked)) = lost.pop()
+        {
             let likely = signers.iter().filter(|it| it.0 == slices.chunk).map(|it| &it.1);
             let mut all = likely.filter(|it| holders.contains(it)).chain(&*holders);
             if let Some(&worker) = all.find(|it| !asked.contains(it)) {
                 asked.push(worker);
                 let (bytes, whole, due) = Default::default();
-                return self.go_on(Transfer { run, slices, asked, bytes, whole, due });
+                return self.go_on(Transfer { tenant, run, slices, asked, bytes, whole, due });
             }
         }
     }
 
     fn finish_spares(&mut self, run: Id) {
         let Wanted { copying, ref lost, has_lost_any, .. } = self.spares.wanted[&run];
-        let is_coming = self.spares.transfer.as_ref().is_some_and(|it| it.run == run);
+        let is_coming = self.spares.transfers.values().any(|it| it.run == run);
         // Its blame's other trials may be about to find their slices lost too.
         let may_lose_more = has_lost_any && self.runs.contains_key(&run) && !self.lacks_a_key(run);
         if copying > 0 || !lost.is_empty() || is_coming || may_lose_more {

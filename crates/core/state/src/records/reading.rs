@@ -77,6 +77,8 @@ pub struct ProvingRecords {
     pub journals: BTreeMap<Id, Journal>,
     /// The runs whose journals have stayed after their receipts, for a trial that lacks its inputs.
     pub unsolved: BTreeSet<Id>,
+    /// How long some runs' receipts had waited for damaged data, when last noted.
+    pub waited: BTreeMap<Id, Time>,
     /// By key.
     pub doubts: BTreeMap<String, DoubtRecord>,
     /// The keys of entries whose run has its receipt, and of false lots that have no doubt.
@@ -162,7 +164,7 @@ impl Records {
             }
             // Its key keeps its place in the feed, and its worker out.
             ["verdict", ..] => {}
-            ["run" | "doubt" | "upload" | "proven" | "time-left", _] => {}
+            ["run" | "doubt" | "upload" | "proven" | "waited" | "time-left", _] => {}
             // Its trial then finds the bundle cut short.
             ["false-lot", _, _] => {}
             // Its tenant is told to register it again.
@@ -227,6 +229,7 @@ impl Records {
                 let run = Some(run.parse()?).filter(|run| self.proving.journals.contains_key(run));
                 self.proving.unsolved.extend(run);
             }
+            ["waited", run] => drop(self.proving.waited.insert(run.parse()?, decode(value)?)),
             ["doubt", _] => drop(self.proving.doubts.insert(key.into(), decode(value)?)),
             // These sort after their doubt, and in order.
             ["false-lot", run, _] => {

@@ -72,7 +72,7 @@ pub(super) async fn audit(task: &Audit, shop: &Workshop) -> Result<Audited, Setb
         }
         let trials =
             || (journal.disputes(assignment, &queries), journal.inquiries(assignment, is_proved));
-        Some((has_failed.then(trials).unwrap_or_default(), queries, run))
+        Some(((has_failed || !is_proved).then(trials).unwrap_or_default(), queries, run))
     };
     let is_asked =
         |it: &Request| assignment.request(it.place.chunk, &it.query).digest() == it.digest();

@@ -1,7 +1,7 @@
 //! Reading a chunk's inputs for a replay, and keeping a spare copy of its slices for a later one.
 
 use bytes::Bytes;
-use futures::future::{ready, try_join, try_join_all};
+use futures::future::{try_join, try_join_all};
 use futures::{StreamExt, stream};
 use shardproof_protocol::Source;
 use shardproof_prover::InputKind;
@@ -20,33 +20,36 @@ pub(super) async fn fetch(shop: &Workshop, sources: &Sources) -> Result<Vec<Byte
     Ok([keys, slices].concat())
 }
 
-/// Returns those that it could not read.
-pub(super) async fn make_spares(shop: &Workshop, chunks: &[Slices]) -> Vec<Slices> {
-    let copies = chunks.iter().map(async |slices| {
-        let error = make_spare(shop, &slices.sources).await.err()?;
-        tracing::warn!("the slices of a chunk in doubt cannot be read: {error}");
-        Some(slices.clone())
-    });
-    stream::iter(Vec::from_iter(copies)).buffered(COPIES_AT_ONCE).filter_map(ready).collect().await
+/// Returns those that it could not read. If there are none, a write that has failed is an error.
+pub(super) async fn make_spares(
+    shop: &Workshop,
+    chunks: &[Slices],
+) -> Result<Vec<Slices>, Setback> {
+    let copies = Vec::from_iter(chunks.iter().map(|slices| make_spare(shop, &slices.sources)));
+    let copies: Vec<_> = stream::iter(copies).buffered(COPIES_AT_ONCE).collect().await;
+    let (mut unread, mut written) = (Vec::new(), Ok(()));
+    for (slices, copy) in chunks.iter().zip(copies) {
+        match copy {
+            Ok(write) => written = written.and(write),
+            Err(error) => {
+                tracing::warn!("the slices of a chunk in doubt cannot be read: {error}");
+                unread.push(slices.clone());
+            }
+        }
+    }
+    if unread.is_empty() { written.and(Ok(unread)) } else { Ok(unread) }
 }
 
-async fn make_spare(shop: &Workshop, slices: &Sources) -> Result<(), Setback> {
+/// The outer error is the read's, and the inner one the write's.
+async fn make_spare(shop: &Workshop, slices: &Sources) -> Result<Result<(), Setback>, Setback> {
     let _memory = shop.memory.take(slices.iter().map(|(_, slice)| 2 * slice.bytes).sum()).await;
     let bytes = read(shop, slices).await?.concat();
-    keep_spare(shop, &keys::spare(slices), bytes.into()).await;
-    Ok(())
-}
-
-/// A write that fails is not tried again, or a full bucket would keep the run's witness for good.
-pub(super) async fn keep_spare(shop: &Workshop, key: &str, bytes: Bytes) {
-    if let Err(error) = shop.blobs.put(key, bytes).await {
-        tracing::warn!("a chunk in doubt gets no spare copy of its slices: {error}");
-    }
+    Ok(shop.blobs.put(&keys::spare(slices), bytes.into()).await.map_err(Into::into))
 }
 
 async fn read_either(shop: &Workshop, slices: &Sources) -> Result<Vec<Bytes>, Setback> {
     let loss = match read(shop, slices).await {
-        Err(loss @ Setback::Lost(_)) => loss,
+        Err(loss @ (Setback::Lost(_) | Setback::Passing(_))) => loss,
         read => return read,
     };
     let spare = keys::spare(slices);

@@ -12,7 +12,7 @@ use futures::FutureExt;
 use shardproof_accountable::{Evidence, Outcome, Run, Verdict};
 use shardproof_verifier::parse_public;
 
-use self::inputs::{fetch, keep_spare, make_spares};
+use self::inputs::{fetch, make_spares};
 use crate::{
     Workshop, evidence, keys,
     panics::Panic,
@@ -40,9 +40,9 @@ async fn perform(task: &Work, shop: &Workshop) -> Result<Done, Setback> {
         Work::File(lies, _) => Done::Filed(file(shop, lies).await?),
         Work::Judge(doubt) => Done::Judged(doubt::judge(shop, doubt).await?),
         Work::Put(key, bytes) => shop.blobs.put(key, bytes.clone()).await.map(|()| Done::Put)?,
-        Work::MakeSpares(chunks) => Done::SparesMade(make_spares(shop, chunks).await),
+        Work::MakeSpares(chunks) => Done::SparesMade(make_spares(shop, chunks).await?),
         Work::KeepSpare(key, bytes) => {
-            keep_spare(shop, key, bytes.clone()).await;
+            shop.blobs.put(key, bytes.clone()).await?;
             Done::SparesMade(Vec::new())
         }
         Work::Prove(spec, assignment, proof) => {

@@ -189,6 +189,53 @@ async fn an_audit_that_panics_holds_up_no_other_and_is_left_to_the_next_leader()
 }
 
 #[tokio::test]
+async fn an_audit_or_a_receipt_that_panics_is_tried_again_in_the_same_term() {
+    let kinds: [fn(&Task) -> bool; 3] = [
+        |task| matches!(task.work, Work::Audit(_)),
+        |task| matches!(task.work, Work::Account(_)),
+        |task| matches!(task.work, Work::Sign(_)),
+    ];
+    for holds in kinds {
+        let mut service = with_cancelled_runs(1).await;
+        service.holds = holds;
+        service.run(SECOND, truth).await;
+        let task = service.tasks.pop_front().unwrap();
+        service.holds = |_| false;
+        service.core.proving(|it| it.finished(task, Err(Setback::Bug("it is the test's".into()))));
+        service.run(61 * SECOND, truth).await;
+        assert_eq!(paid_lines(&mut service).await, CHUNKS as usize);
+    }
+}
+
+/// Chunk 0 has no answer at the first barrier, and chunk 1 a false one.
+#[tokio::test]
+async fn the_answers_at_the_barrier_where_a_run_ends_are_paid_or_judged() {
+    for has_new_leader in [false, true] {
+        let mut service = Service::start(4).await;
+        service.holds = |task| matches!(task.work, Work::Audit(_));
+        service.run(20 * MILLISECOND, |_, _| Vec::new()).await;
+        let run = service.core.proving(|it| it.demands()[0].workload.job.run);
+        for chunk in 1..CHUNKS {
+            let (request, ..) = service.core.proving(|it| it.request(run, chunk));
+            let (worker, of) = if chunk == 1 { (1, 0) } else { (2, chunk) };
+            let answer = service.cut.chunk(of).answer(&request.query, Some(&service.cut.basis(of)));
+            let signer = Identity::from_seed([worker; 32]);
+            let reply = Reply::sign(&signer, request.digest(), answer.to_bytes().into());
+            let answered = Answered { run, barrier: 0, chunk, rivals: Default::default() };
+            service.core.proving(|it| it.replied(answered, reply));
+        }
+        service.core.ledger(|l| l.cancel("tenant", 0)).unwrap();
+        service.run(SECOND, truth).await;
+        if has_new_leader {
+            service.change_leader();
+        }
+        service.holds = |_| false;
+        service.run(SECOND, truth).await;
+        assert_eq!((service.faulty(), paid_lines(&mut service).await), (1, CHUNKS as usize - 2));
+    }
+}
+
+#[tokio::test]
 async fn an_audit_keeps_one_sample_of_its_allowance_for_each_replay() {
     let mut service = Service::start(4).await;
     service.holds = |task| matches!(task.work, Work::Audit(_));

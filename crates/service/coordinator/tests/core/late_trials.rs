@@ -10,6 +10,7 @@ use shardproof_coordinator::{
     records::{
         EntryRecord, Lookup, ReceiptRecord, Statement, VERDICTS_A_PAGE, decode, encode, key,
     },
+    setback::Setback,
     storing::StoredValue,
     time::{MILLISECOND, SECOND},
 };
@@ -146,7 +147,7 @@ impl Service {
     }
 
     fn keeps_nothing(&self) -> bool {
-        let kinds = ["run/", "entry/", "doubt/", "unsolved/"];
+        let kinds = ["run/", "entry/", "doubt/", "unsolved/", "waited/"];
         !self.store.0.keys().any(|key| kinds.iter().any(|kind| key.starts_with(kind)))
     }
 }
@@ -698,6 +699,20 @@ async fn a_liar_whose_slice_is_damaged_is_convicted_once_the_witness_is_sent_aga
 }
 
 #[tokio::test]
+async fn no_change_of_leader_starts_the_day_again_for_a_key_or_a_slice() {
+    for mut service in [proved_with_untried_junk().await, with_a_lie_and_damaged_slices().await] {
+        for _ in 0..4 {
+            assert_eq!(service.receipts(), 0);
+            service.change_leader();
+            service.run(SECOND, truth).await;
+            service.now += DAY / 4;
+            service.run(SECOND, truth).await;
+        }
+        assert_eq!(service.receipts(), 1);
+    }
+}
+
+#[tokio::test]
 async fn its_receipt_waits_a_day_for_that() {
     let mut service = with_a_lie_and_damaged_slices().await;
     assert_eq!(service.receipts(), 0);
@@ -786,6 +801,22 @@ async fn a_liar_in_a_proved_run_is_convicted_though_its_slice_is_damaged() {
 }
 
 #[tokio::test]
+async fn a_spare_whose_write_fails_is_written_again() {
+    let mut service = Service::start(0).await;
+    service.run(20 * MILLISECOND, truth).await;
+    service.holds = |_| true;
+    service.sign_junk(true);
+    service.run(20 * MILLISECOND, truth).await;
+    let spare = service.tasks.iter().position(|it| matches!(it.work, Work::MakeSpares(_)));
+    let task = service.tasks.remove(spare.unwrap()).unwrap();
+    service.core.proving(|it| it.finished(task, Err(Setback::Passing("it is the test's".into()))));
+    service.holds = |task| matches!(task.work, Work::Compute(_));
+    service.run(SECOND, truth).await;
+    service.damage_slice(0).await;
+    assert_eq!(convicts_within_a_week(&mut service).await, 1);
+}
+
+#[tokio::test]
 async fn so_is_one_whose_slice_was_destroyed_before_it_lied() {
     for has_new_leader in [false, true] {
         let mut service = Service::start(0).await;
@@ -867,6 +898,25 @@ async fn one_true_copy_is_enough_whatever_the_other_workers_hand_back() {
     }
     recalls.sort_unstable();
     assert_eq!(recalls, [1, 2, 3, 4]);
+}
+
+/// The only worker sits on both, so the second is asked for while the first is under way.
+#[tokio::test]
+async fn a_slow_recall_holds_up_no_other_tenants() {
+    let mut service = Service::start(1).await;
+    let (key, cut) = (service.cut.key.clone(), Digest::of(&service.cut.key.to_bytes()));
+    service.core.ledger(|l| l.add_circuit("other", CIRCUIT, cut, key)).unwrap();
+    service.hands_back = |_, _| None;
+    for tenant in ["tenant", "other"] {
+        if tenant == "other" {
+            service.submit_as(tenant, CIRCUIT, 0).await;
+        }
+        service.damage_blobs(keys::UPLOADS).await;
+        service.run(500 * MILLISECOND, only_wires).await;
+        service.sign_junk_at(1, 0, false);
+        service.run(500 * MILLISECOND, only_wires).await;
+    }
+    assert_eq!(service.told.iter().filter(|it| matches!(it.1, Order::Recall(_))).count(), 2);
 }
 
 #[tokio::test]

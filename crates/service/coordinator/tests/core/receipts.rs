@@ -146,14 +146,15 @@ fn panic() -> anyhow::Error {
 }
 
 #[tokio::test]
-async fn a_receipt_that_panics_holds_up_no_other_and_is_left_to_the_next_leader() {
+async fn a_receipt_that_panics_holds_up_no_other_and_is_tried_again_by_each_leader() {
     let (mut store, cut) = cancelled_jobs(2);
     let mut core = store.elect(0, &cut).unwrap();
     let [task, other] = drawing(&mut core);
     core.proving(|p| p.finished(task, Err(Setback::Bug("a test".into()))));
     finish(&mut core, other).await;
     store.follow(&mut core);
-    assert!(core.at(60 * SECOND).actions().is_empty());
+    assert!(core.at(59 * SECOND).actions().is_empty());
+    let [_again] = drawing(core.at(60 * SECOND));
     let mut core = store.elect(0, &cut).unwrap();
     let [last] = drawing(&mut core);
     finish(&mut core, last).await;

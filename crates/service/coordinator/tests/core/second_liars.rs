@@ -72,3 +72,16 @@ async fn the_answers_to_a_false_challenge_are_paid_or_judged_though_blame_is_ear
     };
     assert_that_both_are_convicted(with_chunks_of(7).await.0, script).await;
 }
+
+/// The worker has answered 24 steps, and only the round of one chunk is false.
+#[tokio::test]
+async fn a_lie_that_fails_a_check_convicts_though_the_run_is_cancelled() {
+    for seed in 0..3 {
+        let (mut trial, ..) = with_chunks_of(7).await;
+        (trial.seed, trial.cancelled_at) = ([seed; 32], Some(3));
+        let says =
+            |it: &Turn| if (it.barrier, it.chunk) == (2, 5) { Says::Garbage } else { Says::Truth };
+        trial.run(|turn| (0, says(&turn))).await;
+        assert_eq!(trial.convicts, [address(0)].into());
+    }
+}

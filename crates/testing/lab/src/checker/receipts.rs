@@ -74,8 +74,10 @@ pub fn check(view: &View, convicts: &BTreeSet<(Address, Id)>, report: &mut Repor
         let (all, proved) = (receipts.len(), receipts.iter().filter(|each| each.proved).count());
         let published = job.state == JobState::Published;
         // A run whose journal is damaged makes way for another, which `tries` does not count.
-        let given_up =
-            receipts.iter().filter(|each| !each.proved && view.damaged_journal(each.run, u64::MAX));
+        // So does one that a worker spoils while the trial of its earlier lie waits for a key.
+        let given_up = receipts.iter().filter(|each| {
+            !each.proved && (view.damaged_journal(each.run, u64::MAX) || has_relapse(view, each))
+        });
         let due = usize::from(job.attempts > 0)..=job.tries as usize + given_up.count();
         let right = due.contains(&all) && (published || proved == 0);
         hold!(report, Receipts, right, "{name} has {all} receipts, {proved} of them for a proof");
@@ -200,4 +202,11 @@ fn pays_fairly(
             hold!(report, Receipts, fair, "receipt {number} gives {worker} {:?}", line.credit);
         }
     }
+}
+
+/// Whether a worker has lied in this run and another, in chunks whose keys were damaged.
+fn has_relapse(view: &View, receipt: &Receipt) -> bool {
+    let untried = || view.record.logs.iter().filter(|lie| super::blame::lacks_keys(view, lie));
+    let mut here = untried().filter(|lie| lie.run == receipt.run);
+    here.any(|lie| untried().any(|other| other.worker == lie.worker && other.run != lie.run))
 }

@@ -8,8 +8,9 @@ use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
 use shardproof_circuit::Digest;
-use shardproof_protocol::{Address, Id, Request};
+use shardproof_protocol::{Address, Id, JobName, Lot, Request};
 use shardproof_prover::InputKind::{Basis, Shard};
 use shardproof_prover::{Query, Step};
 
@@ -96,6 +97,21 @@ impl Log {
         }
     }
 
+    /// A false lot has no step of the prover, so it is a line of the log, and no [`Record`].
+    pub(super) fn write_false_lot(&self, worker: Address, lot: &Lot, answer: &[u8]) {
+        let JobName { tenant, batch, run } = &lot.job;
+        if let Sink::Lines(lines) =
+            &mut *self.sink.lock().expect("a rogue does not outlive a panic")
+        {
+            let line = json!({
+                "event": Event::Lie, "worker": worker, "tenant": tenant, "batch": batch, "run": run,
+                "chunk": lot.first, "step": Lot::STEP,
+                "request": Lot::claim(lot.digest(), Digest::of(answer)),
+            });
+            write_line(lines, line);
+        }
+    }
+
     pub(super) fn write(&self, event: Event, worker: Address, request: &Request) {
         if event != Event::Lie && !self.requests {
             return;
@@ -119,13 +135,14 @@ impl Log {
         };
         match &mut *self.sink.lock().expect("a rogue does not outlive a panic") {
             Sink::Memory(records) => records.push(record),
-            Sink::Lines(lines) => {
-                let at_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-                let line = format!("{}\n", serde_json::json!(Record { at_ms, ..record }));
-                lines.write_all(line.as_bytes()).expect("a lie must not leave unlogged");
-            }
+            Sink::Lines(lines) => write_line(lines, json!(record)),
         }
     }
+}
+
+fn write_line(lines: &mut impl Write, mut line: Value) {
+    line["at_ms"] = (UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64).into();
+    lines.write_all(format!("{line}\n").as_bytes()).expect("a lie must not leave unlogged");
 }
 
 /// The whole lines of a log, which may still be growing.
@@ -133,7 +150,9 @@ pub fn read_log(path: impl AsRef<Path>) -> Result<Vec<Record>> {
     let read = || {
         let text = fs::read_to_string(&path)?;
         let whole = text.split_inclusive('\n').filter(|line| line.ends_with('\n'));
-        anyhow::Ok(whole.map(serde_json::from_str).collect::<Result<_, _>>()?)
+        let mut lines: Vec<Value> = whole.map(serde_json::from_str).collect::<Result<_, _>>()?;
+        lines.retain(|line| line["step"] != Lot::STEP);
+        anyhow::Ok(lines.iter().map(Record::deserialize).collect::<Result<_, _>>()?)
     };
     read().with_context(|| format!("cannot read {}", path.as_ref().display()))
 }

@@ -130,7 +130,8 @@ impl Logic for Rogue {
                 match action {
                     Action::Compute(task) => out.push(Action::Compute(self.rig(now, task))),
                     Action::Calculate(mut calculation) => {
-                        self.lots.rig(&self.script.standing(), &mut calculation);
+                        let (log, worker) = (self.log.clone(), self.me());
+                        self.lots.rig(&self.script.standing(), &mut calculation, log, worker);
                         out.push(Action::Calculate(calculation));
                     }
                     Action::Report(Report::Reply(reply)) => self.deliver(now, reply, worked),

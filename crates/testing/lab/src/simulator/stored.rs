@@ -48,7 +48,7 @@ impl Journal {
                 }
             },
             Head::Rewound { barrier, .. } => self.answers.truncate(barrier),
-            Head::Piece => {}
+            Head::Piece | Head::Unfinished { .. } => {}
         }
         Ok(())
     }

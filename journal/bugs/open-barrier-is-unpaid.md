@@ -1,0 +1,17 @@
+# The answers at the barrier where a run ended had no line
+
+**Found by.** A reading of the manual, which admitted it.
+
+**How it showed.** A job is cancelled, or fails, while one worker is late. All the others have answered that barrier, which may be the dearest. They got no line, and a liar among them was never named.
+
+**Cause.** A barrier was recorded only once it had all its answers.
+
+**Fix.** A run that ends with no proof appends the signatures of those answers to its journal. The audit and the receipt treat them like replies whose bodies were lost: they are sampled by their signatures, and credited as `redone`.
+
+**In the same audit.** Only whole attempts were checked, so in a run that ended halfway a false round was found only by the sample's luck. The audit now makes the checks that the attempt allows, and replays each chunk that fails one.
+
+**What is left.** Three kinds of honest work still have no line: early steps of an upload that is never submitted, a step that blame has a second worker repeat, and answers that a leader had not recorded when it died, if the run ends before they come again. In an unproved run, a lie that no check can show yet is still only sampled. To replay them all would be to compute the proof.
+
+**Cost.** A new kind of entry in the journal. A run that ends in its first barrier now needs an audit, of one step for each worker.
+
+**Tests.** `the_answers_at_the_barrier_where_a_run_ends_are_paid_or_judged` and `a_lie_that_fails_a_check_convicts_though_the_run_is_cancelled`.
