@@ -8,7 +8,8 @@
 
 **Fix.** All three ask `key_conversion`. `register` reads the setups and the tenant's ids from `GET /v1/key-making`. A new record says which circuits were first registered in format 9, and those are never taken for older ones.
 
-**Also tried, or left.** A circuit that dd873cc registered with `--layout least-gas` has the very bytes of one from 80150ee. It is still taken for one, with a warning that names the way out. Dropping that guess would change the keys of deployed contracts.
+**Also tried, or left.** A circuit that dd873cc registered with `--layout least-gas` has the very bytes of one from 80150ee. It is still taken for one, until it is retired, with a warning that names a way out. Dropping that guess would change the keys of deployed contracts.
+The first fix made two new bugs, which an independent test found. It took retired circuits for older ones too. And it kept the former choice of layout if *any* command had registered that file, so a repeated command could change its key. Now only an id from an earlier format keeps it.
 
 **Cost.** One call, and one small record for each circuit. A new registration under PST may get another layout than before, which is `keygen`'s.
 

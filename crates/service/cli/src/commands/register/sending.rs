@@ -9,7 +9,6 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use shardproof_circuit::{Circuit, Digest, R1csChoice};
 use shardproof_client::{CircuitInfo, Client};
-use shardproof_protocol::api::KeyMaking;
 use shardproof_prover::Scheme;
 use tempfile::{NamedTempFile, TempPath};
 
@@ -36,35 +35,37 @@ impl Sending {
         let witnesses = options.witnesses;
         let is_ours = usual.choice != R1csChoice::default();
         let circuit = is_ours.then(|| layout::open(file, usual)).transpose()?;
-        let sending = Self { converted: circuit.as_ref().map(written).transpose()?, witnesses };
+        let mut sending = Self { converted: circuit.as_ref().map(written).transpose()?, witnesses };
         if matches!(usual.choice, R1csChoice::Given(_)) || !is_ours && witnesses == 1 {
             return Ok(sending);
         }
         let service = client.key_making().await?;
+        // The service refuses a scheme that it has no setup for.
+        let setup = service.setups.iter().find(|it| scheme.is_none_or(|own| own == it.scheme));
+        if let Some((made, due)) =
+            circuit.zip(setup.map(|it| options.conversion((it.scheme, it.log_rows))))
+            && (due.choice != usual.choice || made.gates() > due.most_rows)
+            && !service.inherited.contains(&sending.id(file)?)
+        {
+            sending.converted = Some(written(&layout::open(file, due)?)?);
+        }
         if service.registered.contains(&sending.id(file)?) {
             return Ok(sending);
         }
-        if let Some(hinted) = Self::with_a_hint(&service, file, options)? {
-            return Ok(hinted);
-        }
-        // The service refuses a scheme that it has no setup for.
-        let setup = service.setups.iter().find(|it| scheme.is_none_or(|own| own == it.scheme));
-        match circuit.zip(setup.map(|it| options.conversion((it.scheme, it.log_rows)))) {
-            Some((made, due)) if due.choice != usual.choice || made.gates() > due.most_rows => {
-                Ok(Self { converted: Some(written(&layout::open(file, due)?)?), witnesses })
-            }
-            _ => Ok(sending),
-        }
+        // Retiring such a circuit is a way to get a new key.
+        let active = client.circuits().await?.into_iter().map(|it| it.id);
+        let earlier = Vec::from_iter(active.filter(|id| service.inherited.contains(id)));
+        Ok(Self::with_a_hint(&earlier, file, options)?.unwrap_or(sending))
     }
 
     /// What this command sent when `--witnesses` only chose a layout, if the tenant has that circuit.
     fn with_a_hint(
-        service: &KeyMaking,
+        earlier: &[Digest],
         file: &Path,
         options: &LayoutOptions,
     ) -> Result<Option<Self>> {
         let own = Digest::of_files([file])?;
-        let has_any = service.inherited.iter().any(|&id| id != own);
+        let has_any = earlier.iter().any(|&id| id != own);
         if !has_any || !(2..=MAX_HINT).contains(&options.witnesses) {
             return Ok(None);
         }
@@ -74,7 +75,7 @@ impl Sending {
         };
         let hinted = Self { converted: Some(written(&layout::open(file, choice)?)?), witnesses: 1 };
         let id = hinted.id(file)?;
-        if id == own || !service.inherited.contains(&id) {
+        if id == own || !earlier.contains(&id) {
             return Ok(None);
         }
         tracing::warn!(

@@ -40,6 +40,10 @@ async fn the_layout_follows_the_scheme_and_size_of_the_services_setup() {
     // Side by side, its best layout depends on the number of witnesses.
     service.file("file.r1cs", &r1cs(40_000, 2_000));
     service.register_as_keygen("--witnesses 32");
+    // These are what a choice under powers of tau would give.
+    for layout in ["six", "bits", "least-cpu"] {
+        service.register_as_keygen(&format!("--witnesses 32 --layout {layout}"));
+    }
     // Its plain rows are too many for the setup.
     service.file("file.r1cs", &powers(23_000));
     service.register_as_keygen("--layout least-gas");
