@@ -57,24 +57,35 @@ impl Ledger {
         job.run().is_some() && job.follows && self.is_left_to_span(name, batch)
     }
 
-    /// Whether a live job should go on waiting. Waiting alone must not fail it, so it keeps half of
-    /// its time for a run of its own, even if its span is under way.
-    /// `gap` is the tenant's [`Self::first_gap`].
-    pub(super) fn can_expect_span(
-        &self,
-        name: &str,
-        batch: u64,
-        job: &JobRecord,
-        gap: u64,
-    ) -> bool {
-        let waited = job.allowance.saturating_sub(job.deadline.saturating_sub(self.now));
-        self.is_left_to_span(name, batch)
-            && (batch < gap || waited < GAP_PATIENCE)
-            && waited < job.allowance / 2
+    /// Tells whether each of the tenant's live jobs should go on waiting. Waiting alone must not fail it.
+    pub(super) fn can_expect_span(&self, name: &str) -> impl Fn(u64, &JobRecord) -> bool {
+        let (gap, is_only) = (self.first_gap(name), self.wants_only_spans(name));
+        let begun = is_only.then(|| self.being_spanned(name)).flatten();
+        let waiting = self.tenants[name].live().filter(|it| is_only && it.2.follows);
+        let mut waiting = Vec::from_iter(waiting.map(|(.., job)| job));
+        waiting.sort_unstable_by_key(|job| job.allowance);
+        let usual = waiting.get(waiting.len() / 2).map_or(0, |job| job.allowance);
+        let witnesses: Time =
+            waiting.iter().flat_map(|job| job.statement).map(|it| Time::from(it.witnesses)).sum();
+        move |batch, job| {
+            let left = job.deadline.saturating_sub(self.now);
+            let waited = job.allowance.saturating_sub(left);
+            let has_time = waited < job.allowance / 2;
+            // Many runs of their own would starve a span that has begun. A few hurried ones do not.
+            let is_in_time = if job.allowance < usual / 2 {
+                let pace = job.statement.map_or(0, |it| self.pace(name, it.circuit));
+                has_time && pace.saturating_mul(witnesses) <= left
+            } else {
+                has_time || begun.is_some_and(|it| (it.first..=it.last).contains(&batch))
+            };
+            self.is_left_to_span(name, batch)
+                && (batch < gap || waited < GAP_PATIENCE)
+                && is_in_time
+        }
     }
 
     /// The first batch that has failed or is missing, and is not being sent. No span can pass it.
-    pub(super) fn first_gap(&self, name: &str) -> u64 {
+    fn first_gap(&self, name: &str) -> u64 {
         if !self.wants_only_spans(name) {
             return u64::MAX;
         }

@@ -234,9 +234,6 @@ impl Ledger {
             Phase::Proving(run) if !self.is_intact(name) => {
                 self.fail(run, Cause::Cancelled.with("one of its batches no longer waits for it"));
             }
-            Phase::Proving(run) if self.must_make_way(name) => {
-                self.fail(run, Cause::Cancelled.with("it made way for a batch near its deadline"));
-            }
             _ if job.is_some_and(|job| matches!(job.stage, Stage::Skipped)) => {
                 self.span_ended(name, span, None);
             }
@@ -311,21 +308,15 @@ impl Ledger {
             && plan.is_some_and(|it| (it.first..).zip(it.batches.iter().copied()).all(stands))
     }
 
-    /// Whether a batch that has stopped waiting for its span is in the last third of its time.
-    fn is_pressed(&self, name: &str, batch: u64, job: &JobRecord) -> bool {
-        !job.follows
-            && self.is_left_to_span(name, batch)
-            && job.deadline.saturating_sub(self.now) < job.allowance / 3
+    /// The batches of the span that is being copied or proved.
+    pub(super) fn being_spanned(&self, name: &str) -> Option<SpanRange> {
+        let has_begun = matches!(self.phase(name), Phase::Copying(_) | Phase::Proving(_));
+        self.plan(name).filter(|_| has_begun).map(SpanPlan::range)
     }
 
-    /// A span's long steps can keep such a batch from every worker, and would fail with it anyway.
-    /// But if many of its batches are late, the span is their best hope.
-    fn must_make_way(&self, name: &str) -> bool {
-        let Some(plan) = self.plan(name) else { return false };
-        let own = self.tenants[name].jobs.range(plan.first..=plan.range().last);
-        let late = own.filter(|(_, job)| job.run().is_some() && !job.follows);
-        4 * late.clone().count() <= plan.batches.len()
-            && late.into_iter().any(|(&batch, job)| self.is_pressed(name, batch, job))
+    /// The store had no room for the plan's copy. Only spans free kept witnesses, so it counts as failed.
+    pub fn copy_found_no_room(&mut self, name: &str) {
+        self.tenant(name).uncopied = self.plan(name).map(|plan| plan.statement);
     }
 
     fn plan(&self, name: &str) -> Option<&SpanPlan> {

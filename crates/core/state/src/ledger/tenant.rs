@@ -38,6 +38,8 @@ pub struct Tenant {
     pub spanning: SpanningRecord,
     /// No span can cover the batches from the spans' next up to this one. Each term finds that anew.
     pub passed_over: u64,
+    /// The span that the store last had no room for.
+    pub uncopied: Option<Statement>,
     /// The batch that was last refused for want of room.
     pub refused: Option<(u64, Statement)>,
     /// The first batch that is not archived.
@@ -81,6 +83,7 @@ impl Tenant {
             kept,
             spanning,
             passed_over: 0,
+            uncopied: None,
             refused: None,
             floor,
             next_batch: floor,

@@ -53,9 +53,8 @@ impl Ledger {
             let running = tenant.live().filter(|(.., job)| !job.follows);
             let mut running: BTreeSet<_> = running.map(|(.., job)| digest(job)).collect();
             let ready = tenant.live().filter(|(.., job)| self.unread_key_of(name, job).is_none());
-            let gap = self.first_gap(name);
-            let ready =
-                ready.filter(|&(_, batch, job)| !self.can_expect_span(name, batch, job, gap));
+            let can_expect_span = self.can_expect_span(name);
+            let ready = ready.filter(|&(_, batch, job)| !can_expect_span(batch, job));
             let first = ready.filter(|(.., job)| running.insert(digest(job)));
             promoted.extend(first.map(|(run, batch, _)| (name.clone(), batch, run)));
         }

@@ -100,7 +100,13 @@ impl Intake {
         };
         let all = sources(first, &parts, manifests);
         let fill = |upload| async move { copy(&upload, tenant, all).await };
-        self.fill_unseen(self.track(leader, &series, id, info), public, fill).await.map(drop)
+        let job =
+            self.fill_unseen(self.track(leader.clone(), &series, id, info), public, fill).await;
+        let full = shardproof_store::Error::Full(String::new()).to_string();
+        if job.as_ref().is_err_and(|error| error.message.contains(&full)) {
+            leader.copy_found_no_room(tenant).await?;
+        }
+        job.map(drop)
     }
 }
 

@@ -62,6 +62,11 @@ impl Leader {
         self.apply(tenant, move |l, t| l.plan_span(t, plan)).await
     }
 
+    /// See [`Ledger::copy_found_no_room`].
+    pub async fn copy_found_no_room(&self, tenant: &str) -> Result<()> {
+        self.note(tenant, Ledger::copy_found_no_room).await
+    }
+
     /// See [`Ledger::lose_witness`].
     pub async fn lose_witness(&self, tenant: &str, batch: u64, upload: Id) -> Result<()> {
         self.note(tenant, move |l, t| l.lose_witness(t, batch, upload)).await

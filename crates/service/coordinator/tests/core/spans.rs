@@ -10,7 +10,7 @@ use shardproof_coordinator::{
 };
 use shardproof_protocol::{
     Id,
-    api::{ApiError, ErrorCode, SpanMode, SpanSettings, Waiting, spans_of},
+    api::{ApiError, ErrorCode, NextSpan, SpanMode, SpanRange, SpanSettings, Waiting, spans_of},
 };
 use shardproof_verifier::Fr;
 
@@ -90,36 +90,49 @@ fn so_do_those_behind_a_missing_one_once_nobody_is_sending_it() {
 }
 
 #[test]
-fn so_does_any_at_half_its_deadline_and_its_span_goes_on() {
+fn so_does_any_at_half_its_deadline_unless_its_span_has_begun() {
     let mut desk = Desk::only_spans(Limits { deadline: 10, ..Limits::default() });
     (0..3).for_each(|batch| _ = desk.submit(batch));
-    let copy = begin_copy(&mut desk.ledger, &desk.cut.public, 2).unwrap();
+    begin_copy(&mut desk.ledger, &desk.cut.public, 2).unwrap();
     assert_eq!(desk.waiting_at(4 * SECOND), [0, 1, 2]);
-    assert!(desk.waiting_at(5 * SECOND).is_empty());
-    assert_eq!([0, 1, 2].map(|it| desk.status(it).waiting), [Some(Waiting::Turn); 3]);
-    desk.waiting_at(6 * SECOND);
+    assert_eq!(desk.waiting_at(5 * SECOND), [0, 1]);
+    assert_eq!(desk.status(2).waiting, Some(Waiting::Turn));
+}
+
+#[test]
+fn one_with_far_less_time_than_the_others_does_even_then_and_its_span_goes_on() {
+    let mut desk = Desk::only_spans(Limits::default());
+    (0..3).for_each(|batch| _ = desk.submit(batch));
+    desk.ledger.cancel(TENANT, 2).unwrap();
+    desk.ledger.retry_within(TENANT, 2, Some(10), &Prior::default()).unwrap();
+    let copy = begin_copy(&mut desk.ledger, &desk.cut.public, 3).unwrap();
+    assert_eq!(desk.waiting_at(4 * SECOND), [0, 1, 2]);
+    assert_eq!([5, 6].map(|it| desk.waiting_at(it * SECOND)), [[0, 1]; 2]);
     assert!(desk.ledger.wants(copy));
 }
 
 #[test]
-fn a_span_makes_way_for_a_few_late_batches_but_not_for_many() {
-    for (late, makes_way) in [(2, true), (3, false)] {
-        let mut desk = Desk::only_spans(Limits { deadline: 12, ..Limits::default() });
-        for batch in 0..8 {
-            desk.ledger.at(if batch < late { 0 } else { 5 * SECOND });
-            desk.submit(batch);
-        }
-        let Desk { ledger, cut } = &mut desk;
-        let span = begin_copy(ledger, &cut.public, 8).unwrap();
-        let witness = Ok((slices(cut).repeat(8), Stored::Inline(Default::default())));
-        let copy =
-            FinishedUpload { public: cut.public.repeat(8), digest: Digest::default(), witness };
-        ledger.submit(&spans_of(TENANT), span, copy, &Prior::default()).unwrap();
-        desk.waiting_at(8 * SECOND);
-        assert!(desk.ledger.wants(span));
-        desk.waiting_at(9 * SECOND);
-        assert_eq!(desk.ledger.wants(span), !makes_way);
+fn a_retry_can_give_a_job_another_deadline() {
+    let mut desk = Desk::new(Limits { deadline: 100, ..Limits::default() });
+    desk.submit(0);
+    for (asked, given) in [(Some(5), 5), (None, 5), (Some(50), 50), (Some(u64::MAX), 100)] {
+        desk.ledger.cancel(TENANT, 0).unwrap();
+        desk.ledger.retry_within(TENANT, 0, asked, &Prior::default()).unwrap();
+        assert_eq!(desk.status(0).deadline, 1000 * given);
     }
+}
+
+#[test]
+fn a_span_whose_copy_finds_no_room_is_halved() {
+    let mut desk = Desk::only_spans(Limits::default());
+    (0..4).for_each(|batch| _ = desk.submit(batch));
+    let copy = begin_copy(&mut desk.ledger, &desk.cut.public, 4).unwrap();
+    desk.ledger.abandon(copy);
+    let up_to =
+        |last, can_grow| NextSpan::Ready { batches: SpanRange { first: 0, last }, can_grow };
+    assert_eq!(desk.ledger.spanning(TENANT).next, up_to(3, true));
+    desk.ledger.copy_found_no_room(TENANT);
+    assert_eq!(desk.ledger.spanning(TENANT).next, up_to(1, false));
 }
 
 #[test]

@@ -114,7 +114,7 @@ impl Ledger {
     }
 
     /// The least time that a witness of this circuit has lately taken, or zero if none is known.
-    fn pace(&self, name: &str, circuit: Digest) -> Time {
+    pub(in crate::ledger) fn pace(&self, name: &str, circuit: Digest) -> Time {
         let took = |job: &JobRecord| {
             let own = job.proof().and(job.statement).filter(|it| it.circuit == circuit)?;
             let time = job.finished_at?.checked_sub(job.acknowledged_at)?;
@@ -131,15 +131,16 @@ impl Ledger {
             batches: SpanRange { first, last: first + count as u64 - 1 },
             can_grow,
         };
-        let is_pressed = tenant.live().any(|(_, batch, job)| self.is_pressed(name, batch, job));
         let mut parts = match self.ready(name, first) {
-            Some(part) if first <= tenant.next_batch && !is_pressed => vec![part],
+            Some(part) if first <= tenant.next_batch => vec![part],
             None if first < tenant.next_batch => return ready(1, false),
             _ => return NextSpan::Waiting { first },
         };
         // Halving a span that has failed ends with its bad batch alone, which then has its own reason.
         let failed = self.plan(name).filter(|plan| {
-            plan.first == first && self.job_of_plan(name, plan).is_some_and(has_failed)
+            plan.first == first
+                && (tenant.uncopied == Some(plan.statement)
+                    || self.job_of_plan(name, plan).is_some_and(has_failed))
         });
         let size = failed.map_or(MAX_SPAN_BATCHES.into(), |plan| plan.batches.len() / 2);
         let Ok(SpanRoom { postable, .. }) = self.span_room(name, &parts[0]) else {
@@ -153,10 +154,13 @@ impl Ledger {
         let mut left = time_left(first);
         while parts.len() < size && witnesses_of(&parts) < postable {
             let (batch, circuit) = (first + parts.len() as u64, parts[0].statement.circuit);
+            // Batches that are about equally pressed would gain nothing by parting.
+            let most = left.max(time_left(batch));
             left = left.min(time_left(batch));
+            let allowed = if most - left > left / 2 { left } else { Time::MAX };
             let fits = |part: &KeptRecord| {
                 let witnesses = witnesses_of(&parts) + usize::from(part.statement.witnesses);
-                witnesses <= postable && pace.saturating_mul(witnesses as Time) <= left
+                witnesses <= postable && pace.saturating_mul(witnesses as Time) <= allowed
             };
             let Some(part) = self.next_part(name, batch, &parts).ok().filter(fits) else {
                 let is_coming = |job: &JobRecord| {
@@ -170,5 +174,26 @@ impl Ledger {
             parts.push(part);
         }
         ready(parts.len(), false)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shardproof_prover::fixture::custom;
+
+    use super::*;
+
+    #[test]
+    fn a_span_fits_a_transaction() {
+        let mut key = CutKey::clone(&custom::cut(8, 1, 4).key);
+        // The inputs of 64 would fit by themselves.
+        key.verifying.public_inputs = 54;
+        let bytes = |witnesses| {
+            Proof::encoded_len(&key.verifying, key.stacking(witnesses)).unwrap()
+                + 32 * 54 * witnesses
+        };
+        let SpanRoom { provable, postable } = SpanRoom::of(&key);
+        assert!(bytes(provable) > 128 << 10, "{provable}");
+        assert!((120 << 10..128 << 10).contains(&bytes(postable)), "{postable}");
     }
 }

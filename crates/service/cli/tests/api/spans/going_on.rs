@@ -116,3 +116,17 @@ async fn passes_over_a_lost_batch(at_first: SpanMode) {
     service.span_until(4, "").await;
     assert_eq!(service.spans_of(&service.alice).await, [[3]]);
 }
+
+#[tokio::test]
+async fn a_proof_can_be_awaited_before_its_span_has_begun() {
+    let service = Service::spanning(SHAPE, SpanMode::Both).await;
+    let mut proof = tokio::process::Command::new(crate::service::OURS);
+    proof.args("proof --spans --batch 0 --wait --json".split(' ')).kill_on_drop(true);
+    proof.args(["--url", &service.cluster.urls()[0], "--token", &service.token("alice")]);
+    let span = async {
+        service.submit_each(0..2).await;
+        service.span_until(2, "").await;
+    };
+    let output = tokio::join!(proof.output(), span).0.unwrap();
+    assert!(output.status.success(), "{output:?}");
+}

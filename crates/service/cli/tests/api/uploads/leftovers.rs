@@ -1,14 +1,17 @@
 //! What a call leaves behind, or does late, must not harm the calls that follow it.
 
+use std::cell::Cell;
 use std::fs;
 
+use futures::{StreamExt, stream};
+use shardproof_client::{Client, ClientConfig, Slicing};
 use shardproof_lab::cluster::Role;
 use shardproof_protocol::api::{SEEN, SpanMode, SpanSettings};
-use tokio::io::AsyncWriteExt;
-use tokio::net::TcpStream;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
 
 use crate::imitation::summing;
-use crate::service::{SMALL, Service, Shape, eventually};
+use crate::service::{SMALL, Service, Shape, by, eventually};
 
 const IDLE: Shape = Shape { workers: 0, ..SMALL };
 
@@ -104,4 +107,41 @@ async fn the_note_of_a_registration_does_not_bring_a_retired_circuit_back() {
     stopped.start().await;
     eventually("the note is gone", async || !service.blob(key).exists()).await;
     assert_eq!(service.alice.circuits().await.unwrap(), []);
+}
+
+#[tokio::test]
+async fn a_sender_that_is_pushed_out_again_and_again_goes_on() {
+    let (service, listener) =
+        (Service::start(IDLE).await, TcpListener::bind("127.0.0.1:0").await.unwrap());
+    let urls = vec![format!("http://{}", listener.local_addr().unwrap())];
+    let left = Cell::new(5);
+    // Rivals open three uploads just before each of its first witnesses arrives.
+    let link = async |mut client: TcpStream| {
+        let mut server =
+            TcpStream::connect(service.cluster.urls()[0].replace("http://", "")).await.unwrap();
+        let ((mut from_client, mut to_client), (mut from_server, mut to_server)) =
+            (client.split(), server.split());
+        let calls = async {
+            let mut bytes = Vec::with_capacity(1 << 16);
+            while from_client.read_buf(&mut bytes).await? > 0 {
+                if bytes.starts_with(b"PUT /v1/uploads/") && left.replace(left.get() - 1) > 0 {
+                    for _ in 0..3 {
+                        service.open(0, 0).await;
+                    }
+                }
+                to_server.write_all(&bytes).await?;
+                bytes.clear();
+            }
+            std::io::Result::Ok(())
+        };
+        tokio::select! { _ = calls => {}, _ = tokio::io::copy(&mut from_server, &mut to_client) => {} }
+    };
+    let callers = stream::repeat(()).then(|()| async { listener.accept().await.unwrap().0 });
+    let (sender, witness) =
+        (Client::new(ClientConfig::new(urls, service.token("alice"))).unwrap(), service.witness(0));
+    tokio::select! {
+        job = sender.submit(service.circuit, 0, &witness, by(Slicing::Coordinator)) => drop(job.unwrap()),
+        () = callers.for_each_concurrent(None, &link) => {}
+    }
+    assert!(left.get() < 0);
 }

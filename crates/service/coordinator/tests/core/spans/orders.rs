@@ -309,15 +309,15 @@ fn a_span_ends_in_time_for_the_deadlines_of_its_batches() {
     let (run, fifth) =
         (world.job(TENANT, 0).unwrap().run(), Limits::default().deadline * SECOND / 5);
     world.ledger.at(2 * fifth).progress(run.unwrap(), Effort { attempts: 1, ..Effort::default() });
-    for event in [Prove(0), Set(SpanMode::Only, None), Send((1, false)), Send((2, false))] {
+    for event in [Prove(0), Set(SpanMode::Only, None), Send((1, false))] {
         world.happen(event);
     }
-    for (now, last) in [(3 * fifth, 2), (3 * fifth + 1, 1)] {
-        let next = world.ledger.at(now).spanning(TENANT).next;
-        assert_eq!(
-            next,
-            NextSpan::Ready { batches: SpanRange { first: 1, last }, can_grow: last == 2 }
-        );
+    // Two witnesses take four fifths. The first batch has as much left, and then half of it.
+    for (now, last) in [(3 * fifth, 2), (5 * fifth, 1)] {
+        world.ledger.at(now);
+        [Cancel(2), Send((2, false))].into_iter().for_each(|event| _ = world.happen(event));
+        let (batches, can_grow) = (SpanRange { first: 1, last }, last == 2);
+        assert_eq!(world.ledger.spanning(TENANT).next, NextSpan::Ready { batches, can_grow });
     }
 }
 
