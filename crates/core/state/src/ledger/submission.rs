@@ -40,10 +40,10 @@ pub struct OpenUpload {
 }
 
 impl OpenUpload {
-    /// As a new leader finds it.
+    /// As a new leader finds it. It has had no lots, since an upload with lots ends with its leader.
     pub fn new(now: Time, record: UploadRecord) -> Self {
         let (slices, inputs, tab) = Default::default();
-        Self { record, touched: now, is_promised: true, slices, inputs, tab, names_run: false }
+        Self { record, touched: now, is_promised: true, slices, inputs, tab, names_run: true }
     }
 }
 
@@ -179,10 +179,8 @@ impl Ledger {
         {
             self.events.push_back(Event::Opened(spec, public));
         }
-        self.uploads.insert(
-            id,
-            OpenUpload { is_promised: false, names_run: true, ..OpenUpload::new(self.now, record) },
-        );
+        self.uploads
+            .insert(id, OpenUpload { is_promised: false, ..OpenUpload::new(self.now, record) });
         Ok(Some(id))
     }
 
