@@ -189,13 +189,43 @@ async fn a_new_leader_keeps_the_room_of_a_reserve_that_was_given_up_for_the_live
     service.submit(1, 1).await.unwrap();
 }
 
-/// Gives the bucket a quota that its reserve alone fills.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restore_can_use_the_reserve_of_a_full_bucket() {
+    let site = OnS3::start(SMALL).await;
+    let (service, blobs) = (&site.service, site.config.open().await.unwrap().1);
+    service.submit(0, 0).await.unwrap();
+    let proof = service.proved(0, 0).await;
+    eventually("the reserve", async || blobs.size("_reserve/made").await.is_ok()).await;
+    site.coordinator().process.kill();
+    let raw = RawStores::open(site.config.clone()).unwrap();
+    let records = raw.records().await.unwrap().into_keys();
+    raw.apply(records.map(|place| (place, None)).collect()).await.unwrap();
+    set_quota(&site);
+    // Garage's quota lags behind its writes.
+    let mut bytes = Vec::new();
+    eventually("a full bucket", async || {
+        bytes.push(0);
+        blobs.put("_reserve/made", bytes.clone().into()).await.is_err()
+    })
+    .await;
+
+    let restored = crate::lone::run_on(&site.config, &["restore"]).await;
+    assert!(restored.status.success(), "{restored:?}");
+    site.coordinator().process.restart().unwrap();
+    assert_eq!(service.proved(0, 0).await, proof);
+}
+
 async fn fill(site: &OnS3) {
+    set_quota(site);
+    eventually("a full bucket", async || log(site.coordinator()).contains("bucket is full")).await;
+}
+
+/// Gives the bucket a quota that its reserve alone fills.
+fn set_quota(site: &OnS3) {
     let mut limit = Command::new("shardproof-garage");
     limit.arg("--config").arg(site.config.dir.join("garage.toml"));
     limit.args(["bucket", "set-quotas", "shardproof", "--max-size", "16MiB"]);
     assert!(limit.output().unwrap().status.success());
-    eventually("a full bucket", async || log(site.coordinator()).contains("bucket is full")).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
