@@ -1,5 +1,7 @@
 //! Where a coordinator finds the stores of cells 1, 2 and so on.
 
+mod moving;
+
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -102,6 +104,13 @@ impl Site for StoreSite {
         let seen = SeenMarks::load(&file, &config.bucket_address());
         let (following, bucket) = (seen.clone(), blobs.clone());
         tokio::spawn(async move { following.keep_up(&bucket, file).await });
+        let metadata = moving::Moving::new(metadata);
+        tokio::spawn(metadata.clone().follow(
+            self.stores.clone(),
+            config,
+            blobs.clone(),
+            seen.clone(),
+        ));
         Ok((metadata, blobs, seen))
     }
 }

@@ -6,13 +6,14 @@ use shardproof_lab::damage::Lone;
 use shardproof_lab::scratch::Scratch;
 use shardproof_store::StoreConfig;
 
-use crate::lone::OnS3;
+use crate::lone::{OnS3, run_on};
 use crate::service::{SMALL, Shape, eventually};
 
 struct Site {
     first: OnS3,
     /// With the table.
     config: StoreConfig,
+    flag: &'static str,
     dir: Scratch,
 }
 
@@ -24,7 +25,7 @@ impl Site {
         let flag = format!("--cell-stores={}", file.display()).leak();
         let first = OnS3::start(Shape { workers: 0, flags: flag, ..SMALL }).await;
         let config = StoreConfig { cell_stores: Some(file), ..first.config.clone() };
-        Self { first, config, dir }
+        Self { first, config, flag, dir }
     }
 
     fn write_table(&self, table: &str) {
@@ -42,11 +43,35 @@ impl Site {
         (etcd, s3)
     }
 
+    async fn run(&self, command: &str) {
+        let command = format!("{command} {}/backup {}", self.dir.path().display(), self.flag);
+        let output = run_on(&self.first.config, &Vec::from_iter(command.split(' '))).await;
+        assert!(output.status.success(), "{output:?}");
+    }
+
     async fn await_cell_1(&self) {
         let is_led =
             async || self.first.service.get("operator", "/readyz?cell=1").await.status == 200;
         eventually("a leader of cell 1", is_led).await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_cell_that_is_restored_at_new_addresses_serves_with_no_restart() {
+    let site = Site::start().await;
+    let former = site.new_stores("former").await;
+    site.first.service.cluster.operator().unwrap().add_cells(2).await.unwrap();
+    site.await_cell_1().await;
+    let bob = site.first.service.impatient("bob");
+    eventually("a batch", async || bob.skip(0).await.is_ok()).await;
+    assert_eq!(bob.cells().await.unwrap()[0].cell, 1);
+    site.run("backup --out").await;
+
+    drop(former);
+    let _stores = site.new_stores("new").await;
+    site.run("restore --cell 1 --replace --accept-loss --from").await;
+    eventually("the next batch", async || bob.skip(1).await.is_ok()).await;
+    bob.status(0).await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -1,0 +1,100 @@
+//! A cell that is restored onto other stores moves there, while the other cells go on serving.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use shardproof_store::{Blobs, Error, Metadata, Sealed, SeenMarks, StoreConfig, Term};
+use tokio::sync::watch;
+
+use crate::opening::worth;
+
+const LOOK_EVERY: Duration = Duration::from_secs(2);
+
+/// The metadata store that a cell has now.
+pub(super) struct Moving(watch::Sender<Arc<dyn Metadata>>);
+
+impl Moving {
+    pub(super) fn new(first: Arc<dyn Metadata>) -> Arc<Self> {
+        Arc::new(Self(watch::Sender::new(first)))
+    }
+
+    /// Moves both of the cell's stores whenever `service` names others on which it could lead.
+    pub(super) async fn follow(
+        self: Arc<Self>,
+        service: StoreConfig,
+        mut present: StoreConfig,
+        blobs: Blobs,
+        seen: SeenMarks,
+    ) -> ! {
+        loop {
+            tokio::time::sleep(LOOK_EVERY).await;
+            let named = service.of_cell(present.cell).ok().filter(|named| *named != present);
+            let Some(named) = named else { continue };
+            let opened = async {
+                let (metadata, bucket) = named.open().await?;
+                let records = Sealed::peek(&*metadata, &bucket, worth, &seen).await?;
+                // With no records, a leader is at work there already.
+                let is_sound = records.is_some() || bucket.owner().await?.is_some();
+                anyhow::ensure!(is_sound, "the bucket has no mark");
+                Ok((metadata, bucket))
+            };
+            match opened.await {
+                Ok((metadata, bucket)) => {
+                    tracing::info!(cell = named.cell, "the cell has moved to its new stores");
+                    blobs.move_to(bucket);
+                    self.0.send_replace(metadata);
+                    present = named;
+                }
+                Err(why) => tracing::warn!(cell = named.cell, "the cell cannot move yet: {why}"),
+            }
+        }
+    }
+
+    fn now(&self) -> Arc<dyn Metadata> {
+        self.0.borrow().clone()
+    }
+}
+
+#[async_trait]
+impl Metadata for Moving {
+    async fn lead(&self, advertise: &str) -> Result<Arc<dyn Term>, Error> {
+        let (mut moves, store) = (self.0.subscribe(), self.now());
+        tokio::select! {
+            term = store.lead(advertise) => term,
+            _ = moves.changed() => Err(Error::Unavailable("the cell has moved".into())),
+        }
+    }
+
+    async fn leader(&self) -> Result<Option<String>, Error> {
+        self.now().leader().await
+    }
+
+    async fn peek(&self) -> Result<Option<Vec<(String, Vec<u8>)>>, Error> {
+        self.now().peek().await
+    }
+
+    fn has_standbys(&self) -> bool {
+        self.now().has_standbys()
+    }
+
+    async fn object(&self) -> Result<(), Error> {
+        self.now().object().await
+    }
+
+    async fn objections(&self) -> Result<u64, Error> {
+        self.now().objections().await
+    }
+
+    async fn notice(&self, name: &str) -> Result<Vec<u8>, Error> {
+        self.now().notice(name).await
+    }
+
+    async fn bid(&self, name: &str, offer: Vec<u8>) -> Result<(), Error> {
+        self.now().bid(name, offer).await
+    }
+
+    fn defer(&self, by: Duration) {
+        self.now().defer(by);
+    }
+}
