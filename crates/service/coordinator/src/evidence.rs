@@ -76,7 +76,7 @@ pub(crate) async fn sound_copies(
 ) -> anyhow::Result<Option<[Bytes; 2]>> {
     for name in names(digest) {
         match read(blobs, key_blobs, &name, digest).await {
-            Err(error) if error.downcast_ref().is_some_and(Error::is_loss) => {}
+            Err(error) if error.downcast_ref().is_some_and(Error::needs_mending) => {}
             read => return Ok(Some(copies(read?))),
         }
     }
@@ -91,7 +91,7 @@ pub(crate) async fn copy_singles(blobs: &Blobs) -> Result<(), Error> {
         let [first, second] = names(digest);
         match read(blobs, blobs, &first, digest).await.map_err(anyhow::Error::downcast::<Error>) {
             Ok(whole) => blobs.put(&second, whole).await?,
-            Err(Ok(error)) if !error.is_loss() => return Err(error),
+            Err(Ok(error)) if !error.needs_mending() => return Err(error),
             Err(_) => tracing::error!("{first} gets no copy until it and its keys are mended"),
         }
     }
@@ -111,13 +111,19 @@ impl NamedKeys {
         let listed = blobs.list(keys::EVIDENCE).await?;
         let digests = listed.iter().filter_map(|name| name.rsplit('/').next()?.parse().ok());
         for digest in &BTreeSet::from_iter(digests) - &self.read {
+            let mut outcome = Ok(());
             for name in names(digest) {
                 match filed(blobs, &name).await {
-                    Err(error) if error.downcast_ref().is_some_and(Error::is_loss) => continue,
-                    read => self.keys.extend(read?.1.keys().into_iter().map(|(key, _)| key)),
+                    Ok((_, mut bundle)) => {
+                        self.keys.extend(bundle.keys().into_iter().map(|(key, _)| key));
+                        outcome = Ok(());
+                        break;
+                    }
+                    Err(error) if error.downcast_ref().is_some_and(Error::is_loss) => {}
+                    Err(error) => outcome = Err(error),
                 }
-                break;
             }
+            outcome?;
             self.read.insert(digest);
         }
         Ok(self.keys.clone())
@@ -127,7 +133,7 @@ impl NamedKeys {
 /// Gives the first copy its keys, from the second. A backup has no other keys of a retired circuit.
 pub(crate) async fn unpack_keys(blobs: &Blobs, digest: Digest) -> anyhow::Result<()> {
     let (whole, mut bundle) = match filed(&blobs.hasty(), &names(digest)[1]).await {
-        Err(error) if error.downcast_ref().is_some_and(Error::is_loss) => return Ok(()),
+        Err(error) if error.downcast_ref().is_some_and(Error::needs_mending) => return Ok(()),
         read => read?,
     };
     if Digest::of(&whole) == digest {

@@ -67,11 +67,14 @@ async fn insist(shop: Workshop, turns: Arc<Semaphore>, number: u64) -> Page {
 }
 
 async fn read(shop: &Workshop, number: u64) -> Result<Page, Error> {
-    let (bytes, given_up) = match shop.archive.get(&key::verdict_page(number)).await {
-        Err(error) if error.is_loss() => (Vec::new(), given_up(&shop.blobs).await?),
-        bytes => (bytes?, BTreeSet::new()),
+    let read = shop.archive.get(&key::verdict_page(number)).await;
+    let is_given_up = read.as_ref().is_err_and(Error::needs_mending)
+        && given_up(&shop.blobs).await?.contains(&verdict_page_blob(number));
+    let bytes = match read {
+        Err(error) if error.is_loss() || is_given_up => Vec::new(),
+        bytes => bytes?,
     };
-    Ok(Page { number, bytes, is_given_up: given_up.contains(&verdict_page_blob(number)) })
+    Ok(Page { number, bytes, is_given_up })
 }
 
 impl Page {

@@ -5,7 +5,7 @@ use std::fs;
 use serde_json::Value;
 use shardproof_coordinator::{keys, records::key};
 use shardproof_lab::cluster::Role;
-use shardproof_lab::damage::Meddling;
+use shardproof_lab::damage::{Meddling, make_unreadable};
 use shardproof_protocol::api::ErrorCode;
 use shardproof_store::StoreConfig;
 
@@ -113,4 +113,22 @@ async fn a_restore_from_the_archive_alone_revives_no_retired_circuit() {
     service.cluster.coordinators[0].process.restart().unwrap();
     assert_eq!(service.alice.circuits().await.unwrap(), []);
     run(service, stores, 0, "backup --out backup").await;
+}
+
+#[tokio::test]
+async fn a_restore_goes_round_a_copy_of_the_records_or_of_evidence_that_gives_errors() {
+    let service = &Service::start(NO_WORKERS).await;
+    let (stores, operator) = (&service.stores(), service.cluster.operator().unwrap());
+    service.cluster.fleet.add(crate::mending::rogue("malformed")).unwrap();
+    service.submit(0, 0).await.unwrap();
+    eventually("a verdict", async || operator.verdicts(0).await.unwrap().len() == 1).await;
+    let evidence = operator.verdicts(0).await.unwrap()[0].evidence;
+    run(service, stores, 0, "backup --out backup").await;
+    lose_the_bucket(service);
+    for file in ["records".into(), keys::evidence(evidence)] {
+        make_unreadable(&service.folder.path("backup").join(file)).unwrap();
+    }
+    run(service, stores, 0, "restore --replace --from backup").await;
+    service.cluster.coordinators[0].process.restart().unwrap();
+    operator.evidence(evidence).await.unwrap();
 }
