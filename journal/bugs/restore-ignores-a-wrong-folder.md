@@ -6,7 +6,8 @@
 
 **Cause.** A missing `cells/N` counted as no `--from`, and a restore without one checks no blob.
 
-**Fix.** The folder must be a backup of this service. If it lacks a cell, that cell's blobs are checked all the same, and each that is missing is listed. `backup` now also looks beyond a lost cell for later ones, as `restore` does.
+**Fix.** The folder must be a backup of this service. If it lacks a cell, that cell's blobs are checked all the same, and each that is missing is listed.
+We also let `backup` look beyond a lost cell for later ones, and undid that: the table of a cell to come, whose stores were not up yet, failed every backup.
 
 **Cost.** Such a cell's blobs are read once.
 

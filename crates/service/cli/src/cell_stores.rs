@@ -80,7 +80,7 @@ impl CellStores {
     }
 
     /// The cells that cell 0 has `listed`, and any further ones. Its records may be older than those.
-    async fn others(&self, listed: &[Id]) -> Result<Vec<Cell>> {
+    pub async fn others(&self, listed: &[Id]) -> Result<Vec<Cell>> {
         let mut cells = Vec::new();
         for number in 1..MAX_CELLS {
             let id = match listed.get(cells.len()) {
@@ -93,7 +93,7 @@ impl CellStores {
         Ok(cells)
     }
 
-    /// The same, where a cell with stores of its own may have outlasted those before it.
+    /// The same for a restore, where a cell with stores of its own may have outlasted those before it.
     /// Those get the zero id.
     pub async fn survivors(&self, mut listed: Vec<Id>) -> Result<Vec<Cell>> {
         let unlisted = listed.len() as u32 + 1..MAX_CELLS;

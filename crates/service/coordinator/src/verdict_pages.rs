@@ -2,7 +2,6 @@
 //! refuse, holds up only the calls and the workers that it may concern. The term begins, and the page
 //! is read beside it.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 

@@ -80,7 +80,7 @@ pub fn run(Args { out, seen_marks, store }: Args, output: Output) -> Result<Outc
 /// backup which has them has every cell.
 async fn copy_all(service: &CellStores, key: &Path, out: &Path) -> Result<Report> {
     let first = copy(&service.first()?, out).await?;
-    let others = stream::iter(service.survivors(first.listed()?).await?).map(async |cell| {
+    let others = stream::iter(service.others(&first.listed()?).await?).map(async |cell| {
         let copied = async { copy(&cell, out).await?.finish().await };
         copied.await.with_context(|| format!("cannot back up cell {}", cell.number))
     });

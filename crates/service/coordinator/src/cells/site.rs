@@ -108,6 +108,7 @@ impl Site for StoreSite {
         tokio::spawn(metadata.clone().follow(
             self.stores.clone(),
             config,
+            listed,
             blobs.clone(),
             seen.clone(),
         ));

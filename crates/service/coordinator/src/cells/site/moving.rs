@@ -3,8 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use anyhow::ensure;
 use async_trait::async_trait;
-use shardproof_store::{Blobs, Error, Metadata, Sealed, SeenMarks, StoreConfig, Term};
+use shardproof_protocol::Id;
+use shardproof_store::{Blobs, Deployment, Error, Metadata, Sealed, SeenMarks, StoreConfig, Term};
 use tokio::sync::watch;
 
 use crate::opening::worth;
@@ -19,11 +21,13 @@ impl Moving {
         Arc::new(Self(watch::Sender::new(first)))
     }
 
-    /// Moves both of the cell's stores whenever `service` names others on which it could lead.
+    /// Moves both of the cell's stores whenever `service` names others on which it could lead, and
+    /// the present ones have no leader.
     pub(super) async fn follow(
         self: Arc<Self>,
         service: StoreConfig,
         mut present: StoreConfig,
+        listed: Id,
         blobs: Blobs,
         seen: SeenMarks,
     ) -> ! {
@@ -33,10 +37,13 @@ impl Moving {
             let Some(named) = named else { continue };
             let opened = async {
                 let (metadata, bucket) = named.open().await?;
-                let records = Sealed::peek(&*metadata, &bucket, worth, &seen).await?;
-                // With no records, a leader is at work there already.
-                let is_sound = records.is_some() || bucket.owner().await?.is_some();
-                anyhow::ensure!(is_sound, "the bucket has no mark");
+                let is_ours = bucket.owner().await? == Some(Deployment(listed.0));
+                ensure!(
+                    is_ours,
+                    "they are not of {listed}; restore them, or start this coordinator again"
+                );
+                Sealed::peek(&*metadata, &bucket, worth, &seen).await?;
+                ensure!(!matches!(self.now().leader().await, Ok(Some(_))), "it has a leader");
                 Ok((metadata, bucket))
             };
             match opened.await {
@@ -46,7 +53,10 @@ impl Moving {
                     self.0.send_replace(metadata);
                     present = named;
                 }
-                Err(why) => tracing::warn!(cell = named.cell, "the cell cannot move yet: {why}"),
+                Err(why) => tracing::warn!(
+                    cell = named.cell,
+                    "the cell cannot move to its new stores yet: {why}"
+                ),
             }
         }
     }
