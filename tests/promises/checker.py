@@ -174,6 +174,8 @@ class Record:
 
     def was_damaged(self, statement, by):
         """Whether a shard of its circuit, or a pack of its own witness, had been damaged by then."""
+        if self.run["embedded"]:  # There a file only gives errors, which prove no loss.
+            return False
         its = (self.statements.get(statement, {}).get("circuit"), statement)
         return any(line["hits"] and line.get("loses", "") in its and line["t0"] < by for line in self.of["damage"])
 
@@ -434,22 +436,12 @@ class Record:
             )
             is_logged = any(map(is_it, self.logs.get(verdict["worker"], ())))
             view.count("P36", name, is_logged)
-            if not is_logged and not self.may_be_a_false_lot(verdict):
+            if not is_logged:
                 view.fail(
                     "P36",
                     f"verdict {verdict['number']} names {verdict['worker'][:10]} ({self.workers.get(verdict['worker'], {}).get('behaviour')}), who logged no such lie",
                     known,
                 )
-
-    def may_be_a_false_lot(self, verdict):
-        """For as long as no rogue logs its lots: it has that habit, and the batch had been sent to be calculated."""
-        sent = self.writes.get((verdict["tenant"], verdict["batch"]), ())
-        return (
-            verdict["step"] == "calculate"
-            and not any(step == "calculate" for *_, step in self.lies)
-            and self.workers[verdict["worker"]]["behaviour"].endswith("-lot")
-            and any(call.get("way") == "stated" and 1000 * call["t0"] < verdict["at"] for call in sent)
-        )
 
     def challenges(self, view):
         asked = collections.defaultdict(dict)

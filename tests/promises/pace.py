@@ -34,7 +34,12 @@ class Pace:
             if job[0] in crowd
         }
         arrivals, proofs = sorted(shown.values()), [0, *sorted(at for job, at in self.had.items() if job in shown)]
-        return {job: proofs[min(bisect.bisect_left(arrivals, at), len(proofs) - 1)] for job, at in shown.items()}
+        return {
+            job: min(proofs[min(bisect.bisect_left(arrivals, at), len(proofs) - 1)], line["backlog"][1])
+            for job, at in shown.items()
+            for line in self.record.of["overload"]
+            if line["flood"][0] <= at <= line["backlog"][1]
+        }
 
     def nothing_hangs(self):
         turns = self.turns()

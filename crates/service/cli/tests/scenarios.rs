@@ -327,6 +327,13 @@ fn jobs_outlive_the_leader() {
     );
 }
 
+/// Real workers hold no job back, so a blow may come after the last step, or not at all.
+#[test]
+fn so_do_those_of_real_workers() {
+    let report = bench(4, "--workers 4 --scenario failover --check-local");
+    assert_eq!((&report["equal_to_local"], count(&report, "convicted")), (&4.into(), 0));
+}
+
 #[test]
 fn under_powers_of_tau_a_market_gets_the_proofs_of_one_machine() {
     let market = "--workers 8 --scenario market --tenants 3 --load 0.6 --capacity-jobs 4";
