@@ -6,7 +6,7 @@
 
 **Cause.** A worker forgot a run at its payslip, so it never asked for a `closed` note.
 
-**Fix.** A leader tells a worker of an earlier history how many receipts are surely kept. The worker awaits the runs of its later payslips again, and asks about them in the same session. `earnings` lists them as `in_doubt`, and puts them in the plain claim. A payslip is owed once its run is closed.
+**Fix.** A leader tells a worker of an earlier history how many receipts are surely kept. That is none if no receipt of that history is left: an independent test showed that a guess hid lost runs. The worker awaits the runs of its later payslips again, and asks about them in the same session. `earnings` lists them as `in_doubt`, and puts them in the plain claim. A payslip is owed once its run is closed.
 
 **Options.** Asking about every paid run after each restore needs no new field, but signs a note for each worker and run.
 

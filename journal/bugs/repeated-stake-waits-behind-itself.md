@@ -10,6 +10,8 @@
 
 Noting the hash first also mends a lost answer to a send, which was reported as another transaction's being mined. A command whose nonce another has just taken moves to the next one, and no longer outbids it.
 
+Our first version also kept the fee of a send that failed, and an independent test saw it climb from 1.8 to 87 gwei. `sends_that_the_node_refuses_do_not_raise_the_fee` guards that.
+
 **Cost.** A small file in the worker's folder, or in the cache with `--worker`, while a call waits.
 
 **Tests.** `a_deposit_that_is_killed_and_repeated_does_not_wait_behind_itself`.

@@ -236,13 +236,12 @@ impl Contract {
         latest: Block,
     ) -> Result<Vec<Bytes>> {
         let (mut first, mut end) = (0u64, latest.height);
-        // From the end in steps that double, since a node may have dropped old blocks.
-        let mut step = 1u64;
         while first < end {
-            let middle = end.saturating_sub(step).max(first.midpoint(end));
-            match self.block(middle.into()).await?.time < time {
-                true => first = middle + 1,
-                false => (end, step) = (middle, step.saturating_mul(2)),
+            let middle = first.midpoint(end);
+            // A node may have dropped its old blocks.
+            match self.block(middle.into()).await.is_ok_and(|it| it.time >= time) {
+                true => end = middle,
+                false => first = middle + 1,
             }
         }
         let mut calls = Vec::new();

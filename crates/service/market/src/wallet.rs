@@ -142,11 +142,14 @@ impl Wallet {
                 Err(_) if !offer.sent.is_empty() && is_spent(offer.nonce).await? => break,
                 gas => gas?,
             };
+            let earlier = offer.fees;
             let signed = self.sign(call, gas + gas / 4 + SPARE_GAS, &mut offer).await?;
             if let Err(error) = to.node.send_raw_transaction(&signed).await {
                 // If an offer has the nonce after all, that is mined, or outbid in time.
+                let raised = std::mem::replace(&mut offer.fees, earlier);
                 let free = self.count(to, BlockId::pending()).await?;
                 ensure!(free > offer.nonce, error);
+                offer.fees = raised;
                 if call.note.is_some() && error.is_error_resp() && !offer.is_known(to).await? {
                     *offer = Offer { nonce: free, ..Offer::default() };
                     continue;

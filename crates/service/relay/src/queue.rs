@@ -107,14 +107,16 @@ pub(crate) struct Queue {
     lost: u64,
     /// The statements of all earlier positions.
     earlier: BTreeSet<B256>,
+    /// That of the batch which was refused for its root, if one was.
+    refused: Option<B256>,
     /// Why the batch after them cannot follow. Nothing more is queued then.
     pub(crate) refusal: Option<Refusal>,
 }
 
 impl Queue {
     pub(crate) fn new(start: u64) -> Self {
-        let (batches, last, lost, earlier, refusal) = Default::default();
-        Self { has_roots: true, start, batches, last, lost, earlier, refusal }
+        let (batches, last, lost, earlier, refused, refusal) = Default::default();
+        Self { has_roots: true, start, batches, last, lost, earlier, refused, refusal }
     }
 
     pub(crate) fn without_roots(start: u64) -> Self {
@@ -156,6 +158,12 @@ impl Queue {
         true
     }
 
+    /// If the refused batch has turned out to repeat a lost one, the number to read on from.
+    pub(crate) fn take_back_refusal(&mut self) -> Option<u64> {
+        self.refused.take_if(|it| self.earlier.contains(it))?;
+        self.refusal.take().map(|it| it.batch)
+    }
+
     fn append(&mut self, published: PublishedProof) -> Result<(), String> {
         let batch = Batch { lost_before: self.lost, ..Batch::new(published)? };
         if self.has_roots {
@@ -167,6 +175,7 @@ impl Queue {
                 return Ok(());
             }
             if let Some((last, root)) = gap.filter(|_| self.lost == 0) {
+                self.refused = Some(batch.statement);
                 return Err(format!(
                     "it starts at root {old_root}, but batch {last} ends at {root}"
                 ));

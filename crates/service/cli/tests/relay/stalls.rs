@@ -91,7 +91,10 @@ async fn so_are_batches_that_a_restore_gave_up_if_the_contract_has_them() {
     std::fs::remove_dir_all(&blobs).unwrap();
     rig.maintain("restore --replace --accept-loss --from").await;
     coordinator.process.restart().unwrap();
-    rig.submit(7, &[7]).await;
+    // The first of these repeats a lost one.
+    rig.submit(7, &[2]).await;
+    rig.submit(8, &[7]).await;
+    rig.client.wait(8).await.unwrap();
     assert!(rig.run(0, "--until 8").await.contains("going on without batch"));
 }
 

@@ -38,6 +38,18 @@ async fn rebuilt_books_keep_the_price_that_each_receipt_was_paid_at() {
     let member = stage.enrol("worker").await.unwrap();
     let _worker = stage.start(&member, None).unwrap();
     until("it joins", async || Ok(stage.session(&member).await?.is_some())).await.unwrap();
+    // The node has dropped its first 100 blocks.
+    stage.chain.call("anvil_mine", json!([100, 0])).await.unwrap();
+    let prune = |request: &mut Value| {
+        let height = serde_json::from_value::<U256>(request["params"][0].clone());
+        if request["method"] == "eth_getBlockByNumber"
+            && height.is_ok_and(|it| it < U256::from(100))
+        {
+            request["params"][0] = "0xffffff".into();
+        }
+        true
+    };
+    let node = hosted(&stage.chain.url, prune).await;
     let (mut at_five, mut owed) = (U256::ZERO, U256::ZERO);
     for (cell, price, loses_books) in
         [(0, 5, false), (1, 10, false), (0, 10, true), (1, 5, false), (0, 5, true)]
@@ -47,11 +59,12 @@ async fn rebuilt_books_keep_the_price_that_each_receipt_was_paid_at() {
             fs::remove_dir_all(dir.path().join("market")).unwrap();
         }
         stage.prove(cell).await.unwrap();
-        restart_market(&stage, &format!("--price-gwei {price}"));
+        restart_market(&stage, &format!("--price-gwei {price} --rpc-url {node}"));
         let before = std::mem::replace(&mut at_five, stage.tally().await.unwrap()[&member.address]);
         let due = (at_five - before) * U256::from(price / 5);
         owed += due;
         assert_eq!(stage.collect(&member, owed).await.unwrap(), due);
+        stage.chain.call("anvil_mine", json!([if price == 10 { 70 } else { 1 }, 0])).await.unwrap();
     }
 }
 
@@ -134,6 +147,24 @@ async fn a_cell_that_does_not_answer_holds_up_no_others_pay() {
     tokio::spawn(axum::serve(listener, axum::Router::new().fallback(pass)).into_future());
     restart_market(&stage, &format!("--url {url} --patience 3600"));
     expect_pay(&stage).await;
+}
+
+#[tokio::test]
+async fn sends_that_the_node_refuses_do_not_raise_the_fee() {
+    let dir = Scratch::new();
+    let (stage, mut sends) = (without_judges(&dir).await, 0);
+    let spoil = move |request: &mut Value| {
+        if request["method"] == "eth_sendRawTransaction" && sends < 10 {
+            (request["params"][0], sends) = ("0x00".into(), sends + 1);
+        }
+        true
+    };
+    restart_market(&stage, &format!("--rpc-url {}", hosted(&stage.chain.url, spoil).await));
+    let before = stage.chain.balance(stage.payer.address()).await.unwrap();
+    expect_pay(&stage).await;
+    // A post takes 112,000 gas, and anvil asks for less than 2 gwei.
+    let spent = before - stage.chain.balance(stage.payer.address()).await.unwrap();
+    assert!(spent < U256::from(300_000 * 10u64.pow(9)), "{spent}");
 }
 
 #[tokio::test]

@@ -35,6 +35,10 @@ const RUNS: Table<[u8; 16], ()> = Table::new("runs");
 const PLACES: Table<(u32, u64), [u8; 32]> = Table::new("places");
 /// The price of each of those.
 const PRICES: Table<(u32, u64), u128> = Table::new("prices");
+/// Those that were read since the books last agreed with a post.
+const UNPOSTED: Table<(u32, u64), ()> = Table::new("unposted");
+/// The books have all that any post had, up to this time.
+const AGREED_AT: Table<(), u64> = Table::new("agreed at");
 const EARNED: Table<[u8; 20], [u8; 32]> = Table::new("earned");
 /// As JSON, by their roots.
 const SHEETS: Table<[u8; 32], &[u8]> = Table::new("sheets");
@@ -61,6 +65,7 @@ impl Books {
         change.open_table(RUNS)?;
         change.open_table(PLACES)?;
         change.open_table(PRICES)?;
+        change.open_table(AGREED_AT)?;
         change.open_table(EARNED)?;
         change.open_table(SHEETS)?;
         change.commit()?;
@@ -152,6 +157,7 @@ impl Books {
                     prices.retain_in(place..=(cell, u64::MAX), |_, _| false)?;
                     places.insert(place, entry.receipt.digest.0)?;
                     prices.insert(place, price)?;
+                    change.open_table(UNPOSTED)?.insert(place, ())?;
                 }
             }
             // A crash before the commit leaves a file that the next page replaces.
@@ -177,18 +183,33 @@ impl Books {
         Ok(Prices::of(all, latest))
     }
 
-    /// For books that lack a post, and have read each feed to its end. Gives each receipt the price
-    /// that it had in that post.
-    ///
-    /// A worker may have `collected` for receipts that the service has lost since. That counts as
-    /// earned, or it would come out of its later pay.
-    pub(super) fn rebuild(&self, posted: &Prices, collected: &Earned) -> Result<()> {
+    /// Whether they may lack something of a post that was made at this time.
+    pub(super) fn are_before(&self, time: u64) -> Result<bool> {
+        Ok(self.read()?.open_table(AGREED_AT)?.get(())?.is_none_or(|it| it.value() < time))
+    }
+
+    /// The price of each receipt so far is final, and no post up to this time has news.
+    pub(super) fn agree(&self, time: u64) -> Result<()> {
+        let (is_later, change) = (self.are_before(time)?, self.change()?);
+        change.delete_table(UNPOSTED)?;
+        if is_later {
+            change.open_table(AGREED_AT)?.insert((), time)?;
+        }
+        Ok(change.commit()?)
+    }
+
+    /// For books that lack a post, and have read each feed to its end. Gives each receipt that no
+    /// post of their own has had the price that it had in that one.
+    pub(super) fn rebuild(&self, posted: &Prices) -> Result<()> {
         let change = self.change()?;
         {
             let (places, mut prices) = (change.open_table(PLACES)?, change.open_table(PRICES)?);
-            for row in places.iter()? {
-                let (cell, number) = row?.0.value();
-                prices.insert((cell, number), posted.at(cell, number))?;
+            let unposted = change.open_table(UNPOSTED)?;
+            for row in unposted.iter()? {
+                let place @ (cell, number) = row?.0.value();
+                if places.get(place)?.is_some() {
+                    prices.insert(place, posted.at(cell, number))?;
+                }
             }
             let mut entries = Entries::open(&change)?;
             for run in entries.runs()? {
@@ -197,12 +218,9 @@ impl Books {
                 let price = posted.at(cell, number);
                 // The number of an abandoned receipt has gone to another.
                 let stands = places.get((cell, number))?.is_some_and(|it| it.value() == digest.0);
-                if stands && price != entry.price {
+                if stands && unposted.get((cell, number))?.is_some() {
                     entries.put(run, &Entry { price, ..entry })?;
                 }
-            }
-            for (&worker, &wei) in collected {
-                entries.adjust(worker, |earned| earned.max(wei))?;
             }
         }
         Ok(change.commit()?)

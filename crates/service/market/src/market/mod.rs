@@ -14,7 +14,7 @@ use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use alloy_primitives::{B256, U256};
+use alloy_primitives::U256;
 use anyhow::{Context, Result, ensure};
 use shardproof_client::Client;
 use shardproof_protocol::{Address, Id, Identity, Settled};
@@ -76,8 +76,6 @@ struct Market {
     view: Mutex<Option<Arc<View>>>,
     /// For each cell, whether its feed has been read to its end since the start.
     cells: Mutex<Vec<bool>>,
-    /// The root of the post that the books were last brought up to.
-    rebuilt: Mutex<B256>,
     exchange: Arc<Exchange>,
 }
 
@@ -90,8 +88,8 @@ pub async fn run(config: Config, listener: TcpListener) -> Result<Infallible> {
     let books = Books::open(&config.dir, &name)
         .with_context(|| format!("cannot use {}", config.dir.display()))?;
     let exchange = Exchange::new(Address(config.contract.address.into()), terms.judges.clone());
-    let (view, cells, rebuilt) = Default::default();
-    let market = Arc::new(Market { config, terms, books, view, cells, rebuilt, exchange });
+    let (view, cells) = Default::default();
+    let market = Arc::new(Market { config, terms, books, view, cells, exchange });
     while let Err(error) = market.watch().await {
         tracing::warn!("trying again: {error:#}");
         tokio::time::sleep(period).await;

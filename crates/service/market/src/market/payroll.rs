@@ -79,9 +79,8 @@ impl Market {
     pub(super) async fn pay(&self) -> Result<()> {
         let (Config { contract, wallet, price, pay_every, .. }, view) = (&self.config, self.view());
         let last = &view.payroll;
-        if view.sheet.is_none() && *locked(&self.rebuilt) != last.root {
+        if view.sheet.is_none() && self.books.are_before(last.postedAt)? {
             self.rebuild(&view).await?;
-            *locked(&self.rebuilt) = last.root;
         }
         let mut earned = self.books.earned()?;
         // Only a key that was staked has an owner to pay.
@@ -111,7 +110,7 @@ impl Market {
         let hash =
             wallet.send_after(Some(view.block), contract, (call, &postscript), funds).await?;
         tracing::info!(%root, "posted {} of pay, {} of it newly funded, in {hash}", ether(total), ether(funds));
-        Ok(())
+        self.books.agree(last.postedAt)
     }
 
     /// Brings books that lack the contract's last post up to it.
@@ -125,7 +124,8 @@ impl Market {
         let (_, prices) = posts.rfind(|(post, _)| post.root == last.root).context(
             "the node lacks the transaction of the last post, which has its prices: use another --rpc-url",
         )?;
-        self.books.rebuild(&prices, &self.collected(view).await?)
+        self.books.rebuild(&prices)?;
+        self.books.agree(last.postedAt)
     }
 
     async fn collected(&self, view: &View) -> Result<Earned> {

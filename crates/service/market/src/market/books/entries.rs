@@ -87,7 +87,7 @@ impl<'a> Entries<'a> {
     }
 
     /// A worker that has earned nothing has no leaf.
-    pub(super) fn adjust(&mut self, worker: Address, to: impl FnOnce(U256) -> U256) -> Result<()> {
+    fn adjust(&mut self, worker: Address, to: impl FnOnce(U256) -> U256) -> Result<()> {
         let before = self.earned.remove(worker.0)?.map_or([0; 32], |it| it.value());
         let after = to(U256::from_be_bytes(before));
         if !after.is_zero() {

@@ -68,18 +68,44 @@ fn what_was_paid_by_hand_is_set_off_once_whether_it_is_given_before_or_after_its
     }
 }
 
-#[test]
-fn books_from_before_there_were_entries_set_off_what_they_have_counted() {
-    let dir = tempfile::tempdir().unwrap();
-    let books = Books::open(dir.path(), "one").unwrap();
-    count(&books, 0.into(), &page(1, 0.into(), &[1, 2, 3]), 7).unwrap();
+/// Three runs at a price of 6, in books that have only sums.
+fn without_entries(dir: &Path, paid: &BTreeSet<Id>) -> Books {
+    let books = Books::open(dir, "one").unwrap();
+    books.set_off(paid, &[]).unwrap();
+    count(&books, 0.into(), &page(1, 0.into(), &[1, 2, 3]), 6).unwrap();
     let change = books.change().unwrap();
-    assert!(change.delete_table(PRICES).unwrap() && change.delete_table(entries::ENTRIES).unwrap());
+    assert!(change.delete_table(PRICES).unwrap() && change.delete_table(UNPOSTED).unwrap());
+    assert!(change.delete_table(entries::ENTRIES).unwrap());
     change.commit().unwrap();
+    books
+}
+
+#[test]
+fn books_from_before_there_were_entries_set_off_a_run_once() {
+    let paid = BTreeSet::from([Id([3; 16])]);
+    for paid_before in [&BTreeSet::new(), &paid] {
+        let dir = tempfile::tempdir().unwrap();
+        let books = without_entries(dir.path(), paid_before);
+        books.upgrade(6).unwrap();
+        books.set_off(&paid, &[]).unwrap();
+        assert_eq!(books.earned_by(WORKER).unwrap(), U256::from(6 * 20));
+    }
+}
+
+#[test]
+fn a_post_that_the_books_lack_prices_only_what_they_have_not_posted_themselves() {
+    let dir = tempfile::tempdir().unwrap();
+    let books = without_entries(dir.path(), &BTreeSet::new());
     books.upgrade(5).unwrap();
-    books.set_off(&[Id([3; 16])].into(), &[]).unwrap();
-    assert_eq!(books.earned_by(WORKER).unwrap(), U256::from(7 * 20));
-    assert_eq!(books.prices(5).unwrap().earlier, [(0, 2, 7)]);
+    for run in [4, 5] {
+        books.agree(100).unwrap();
+        let from = books.place(0, u64::MAX).unwrap();
+        count(&books, from, &page(1, from, &[run]), 5).unwrap();
+    }
+    assert_eq!([99, 100, 101].map(|it| books.are_before(it).unwrap()), [false, false, true]);
+    books.rebuild(&Prices { earlier: Vec::new(), latest: 9 }).unwrap();
+    assert_eq!(books.earned_by(WORKER).unwrap(), U256::from(6 * 30 + 5 * 10 + 9 * 10));
+    assert_eq!(books.prices(9).unwrap().earlier, [(0, 3, 5)]);
 }
 
 /// A disk that takes nothing once its flag is set.

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs;
 
+use alloy_primitives::U256;
 use anyhow::Result;
 use redb::{ReadableTable, ReadableTableMetadata};
 use shardproof_protocol::{Id, api::NumberedReceipt};
@@ -12,8 +13,8 @@ use super::{Books, EARNED, FILES, PLACES, PRICES};
 use crate::sheet::Earned;
 
 impl Books {
-    /// Makes entries of the receipts in the folder, if those give the sums at one price. Otherwise the
-    /// sums stay as they are, and the receipts are taken to have had the `last_price`.
+    /// Takes the receipts in the folder to have had the `last_price`, and makes entries of them if that
+    /// gives the sums. Otherwise the sums stay as they are.
     pub(in crate::market) fn upgrade(&self, last_price: u128) -> Result<()> {
         let (sums, change) = (self.earned()?, self.change()?);
         {
@@ -23,15 +24,14 @@ impl Books {
             }
             let runs =
                 self.first_receipts(change.open_table(FILES)?.get(())?.map_or(0, |it| it.value()));
-            let price = one_price(&runs, &sums);
             for row in places.iter()? {
-                prices.insert(row?.0.value(), price.unwrap_or(last_price))?;
+                prices.insert(row?.0.value(), last_price)?;
             }
-            if let Some(price) = price {
+            if sums_of(&runs, last_price) == sums {
                 change.delete_table(EARNED)?;
                 let mut entries = Entries::open(&change)?;
                 for (run, entry) in runs {
-                    entries.put(run, &Entry { price, ..entry })?;
+                    entries.put(run, &Entry { price: last_price, ..entry })?;
                 }
             }
         }
@@ -52,12 +52,10 @@ impl Books {
     }
 }
 
-fn one_price(runs: &BTreeMap<Id, Entry>, sums: &Earned) -> Option<u128> {
+fn sums_of(runs: &BTreeMap<Id, Entry>, price: u128) -> Earned {
     let mut costs = Earned::new();
     for (worker, cost) in runs.values().flat_map(Entry::dues).filter(|it| !it.1.is_zero()) {
-        *costs.entry(worker).or_default() += cost;
+        *costs.entry(worker).or_default() += cost * U256::from(price);
     }
-    let price = sums.values().next()? / costs.values().next()?;
-    costs.values_mut().for_each(|cost| *cost *= price);
-    price.try_into().ok().filter(|_| costs == *sums)
+    costs
 }
