@@ -439,7 +439,9 @@ async fn a_lost_bucket_gets_back_what_was_archived_only_after_the_backup() {
     service.stop().await.start().await;
     assert_eq!(service.get("alice", "/v1/proofs?from=0").await.ok()["next"], 1);
     assert_eq!(service.proved(0, 0).await, proof);
-    assert_eq!(operator.receipt_page(0.into()).await.unwrap(), [receipt]);
+    let feed = operator.receipts(0).await.unwrap();
+    assert_eq!((&feed[0], feed.len()), (&receipt, 5));
+    assert!(feed[1].verify() && feed[1].receipt.receipt.is_stand_in());
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
