@@ -6,7 +6,7 @@
 
 **Cause.** Only a span frees kept witnesses, and it copies them first. A copy that found no room was no failed job, so the span was never halved.
 
-**Fix.** It counts as failed. Halving ends with a span of one batch, which needs no copy.
+**Fix.** It counts as failed. Halving ends with a span of one batch, which needs no copy. The call is answered with `conflict`: at first it stayed `unavailable`, and the client repeated each size for a minute.
 
 **Cost.** Spans are short until there is room.
 

@@ -8,7 +8,7 @@
 
 **Fix.** The ledger ends a span at 124 KiB of proof and inputs, and at three quarters of a transaction's gas, by the estimate of `contract`.
 
-**Also tried, or left.** The API still takes a longer range that a tenant names itself, since another chain may allow it.
+**Also tried, or left.** The API still takes a longer range that a tenant names itself, since another chain may allow it. The case of 29 million gas now gives spans of twelve, so its last eight batches wait for more. It was run again with `--until 32`.
 
 **Cost.** Such circuits have shorter spans.
 

@@ -105,6 +105,9 @@ impl Intake {
         let full = shardproof_store::Error::Full(String::new()).to_string();
         if job.as_ref().is_err_and(|error| error.message.contains(&full)) {
             leader.copy_found_no_room(tenant).await?;
+            // The same call would never succeed, since only a span frees its batches' room.
+            let why = "the store has no room for a span of so many batches; read /v1/spans again";
+            return Err(ApiError::new(ErrorCode::Conflict, why));
         }
         job.map(drop)
     }

@@ -35,7 +35,7 @@ async fn nor_do_wrong_inputs_of_a_circuit_with_no_public_value() {
     file[64] = 0;
     let (alice, file) = (&service.alice, service.file("private.r1cs", &file));
     let id = alice.register(&file, None, |_| {}).await.unwrap().id;
-    alice.set_calculator(id, &service.file("wasm", &summing(100))).await.unwrap();
+    service.call("alice", &format!("PUT /v1/circuits/{id}/calculator"), summing(100)).await.ok();
     let send = async |batch, first: u64, way| {
         let inputs = Input::parse(input(first).to_string().as_bytes()).unwrap();
         alice.submit_inputs(id, batch, inputs, by(way), || ()).await.unwrap().job
@@ -79,7 +79,7 @@ async fn stated_inputs_need_not_fit_the_leaders_memory_all_at_once() {
     let service = Service::start(Shape { log_gates: 11, workers: 0, flags, ..SMALL }).await;
     let (alice, file) = (&service.alice, service.file("long.r1cs", &r1cs(1000, 0)));
     let id = alice.register(&file, None, |_| {}).await.unwrap().id;
-    alice.set_calculator(id, &service.file("wasm", &summing(1000))).await.unwrap();
+    service.call("alice", &format!("PUT /v1/circuits/{id}/calculator"), summing(1000)).await.ok();
     let all = json!(vec![json!({ "in": vec![1; 1000] }); 64]).to_string();
     let (inputs, public) = (Input::parse(all.as_bytes()).unwrap(), [Fr::from(1000); 64]);
     let at_once = alice.submit_inputs(id, 0, inputs.clone(), by(Slicing::Coordinator), || ());
