@@ -123,6 +123,26 @@ fn a_retry_can_give_a_job_another_deadline() {
 }
 
 #[test]
+fn a_span_ends_at_the_most_witnesses_of_its_circuit() {
+    let mut desk = Desk::only_spans(Limits { queue_limit: 999, ..Limits::default() });
+    let most = desk.cut.key.max_witnesses() as u64;
+    (0..most + 3).for_each(|batch| _ = desk.submit(batch));
+    let batches = SpanRange { first: 0, last: most - 1 };
+    assert_eq!(desk.ledger.spanning(TENANT).next, NextSpan::Ready { batches, can_grow: false });
+}
+
+#[test]
+fn a_start_far_ahead_can_be_taken_back() {
+    let mut ledger = Desk::new(Limits::default()).ledger;
+    let start_at = |from| {
+        ledger.set_spans(TENANT, SpanSettings { mode: SpanMode::Off, from: None });
+        ledger.set_spans(TENANT, SpanSettings { mode: SpanMode::Both, from: Some(from) });
+        ledger.spanning(TENANT).next_batch
+    };
+    assert_eq!([100_000, 0].map(start_at), [100_000, 0]);
+}
+
+#[test]
 fn a_span_whose_copy_finds_no_room_is_halved() {
     let mut desk = Desk::only_spans(Limits::default());
     (0..4).for_each(|batch| _ = desk.submit(batch));
