@@ -18,3 +18,5 @@ One pool for all callers would be simpler, but the leader counts a connection ag
 
 **Tests.** `forwarded_calls_do_not_take_a_port_each` in `cli/tests/api/cut_off.rs`, and the one in `http/pools.rs`.
 The case that first showed it serves plain HTTP on 10.99.0.1, so it now runs with [`--allow-plain-http`](plain-http-by-default.md).
+
+The script that first showed this serves plain HTTP beyond loopback. Its copy passes `--allow-plain-http`, which [that now needs](plain-http-by-default.md).
