@@ -6,8 +6,8 @@
 
 **Cause.** A bucket that had a deployment was taken for a founding that had been cut short.
 
-**Fix.** Such stores are listed only if they belong together, and either hold no record or may have been forgotten by a restore.
+**Fix.** Such stores are listed only if they belong together, and hold no record. At first a restored service took any that belonged together. An independent test then showed one tenant another service's batch.
 
-**Cost.** None.
+**Cost.** A cell that a restore forgot, and whose table is added only afterwards, needs another `restore`.
 
 **Tests.** `no_cell_is_added_on_a_bucket_…`, in `api/backup/own_stores.rs`.

@@ -112,6 +112,7 @@ impl<'a> Judge<'a> {
             None => {}
         }
         if let Some(blob) = &now.unreadable {
+            self.hold(Breach::NotOwned, self.case.gives_errors, (batch, blob));
             self.owned(batch.shape.tenant(), batch, blob);
             return None;
         }

@@ -18,19 +18,17 @@ use crate::{Leader, opening};
 
 const RETRY_PAUSE: Duration = Duration::from_secs(2);
 
-/// An unlisted cell's stores can be ours only if its founding was cut short, or a restore forgot it.
-async fn check_adoptable(
-    metadata: &dyn Metadata,
-    blobs: &Blobs,
-    leader: &Leader,
-) -> Result<(), Error> {
+/// An unlisted cell's stores can be ours only if its founding was cut short. Those that a restore
+/// forgot are listed before, by [`Cells::survey`].
+async fn check_adoptable(metadata: &dyn Metadata, blobs: &Blobs) -> Result<(), Error> {
     let records = match Sealed::peek(metadata, blobs, opening::worth, &SeenMarks::default()).await {
         // This kind of metadata store cannot be read without a term.
         Err(Error::Invalid(_)) => return Ok(()),
         records => records?,
     };
-    let is_ours = leader.is_restored() || records.is_some_and(|it| it.is_empty());
-    let why = "they hold a cell of another service; give it empty ones";
+    let is_ours = records.is_some_and(|it| it.is_empty());
+    let why = "they hold a cell that has served; give it empty ones, or run `shardproof restore` if \
+               they are this service's";
     is_ours.then_some(()).ok_or_else(|| Error::Refused(why.into()))
 }
 
@@ -51,7 +49,7 @@ impl Cells {
                 let (host, seen) = (&*leader.shop.host, SeenMarks::default());
                 let (deployment, is_new) = opening::found(&*metadata, &blobs, host, seen).await?;
                 if !is_new {
-                    check_adoptable(&*metadata, &blobs, leader).await?;
+                    check_adoptable(&*metadata, &blobs).await?;
                 }
                 Ok::<_, Error>(deployment)
             };

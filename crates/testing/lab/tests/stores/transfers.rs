@@ -89,8 +89,7 @@ fn files(path: &Path) -> Vec<PathBuf> {
 
 #[track_caller]
 fn assert_unavailable(read: Result<Bytes, Error>) {
-    let may_pass = matches!(read, Err(Error::Unavailable(_) | Error::Unreadable(_)));
-    assert!(may_pass, "{:?}", read.map(|bytes| bytes.len()));
+    assert!(matches!(read, Err(Error::Unavailable(_))), "{:?}", read.map(|bytes| bytes.len()));
 }
 
 /// The second would land after a delete, and bring the blob back.
@@ -235,8 +234,13 @@ async fn a_store_that_is_busy_or_failing_or_partly_absent_has_no_damage() {
         site.proxies[1].meddle(|_| Some(Meddling::Answer(502)));
         let blobs = if has_absent_node { site.through_both().await } else { site.blobs.clone() };
         let began = Instant::now();
+        // Only if every endpoint fails each read itself may the blob be called unreadable.
+        let always_fails = words.starts_with("GET") || matches!(how(), Meddling::GiveUp(_));
         while began.elapsed() < Duration::from_secs(25) {
-            assert_unavailable(blobs.get("blob", hash(&bytes)).await);
+            match blobs.get("blob", hash(&bytes)).await {
+                Err(Error::Unreadable(_)) if always_fails => {}
+                read => assert_unavailable(read),
+            }
         }
     };
     let cases: [(_, fn() -> Meddling, _); _] = [

@@ -2,9 +2,11 @@
 
 use std::fs;
 
+use shardproof_coordinator::opening;
+use shardproof_coordinator::records::{key, put};
 use shardproof_lab::damage::Lone;
 use shardproof_lab::scratch::Scratch;
-use shardproof_store::StoreConfig;
+use shardproof_store::{StoreConfig, Term};
 
 use crate::lone::{OnS3, run_on};
 use crate::service::{SMALL, Shape, eventually};
@@ -80,7 +82,21 @@ async fn no_cell_is_added_on_a_bucket_that_holds_another_services() {
     let (_etcd, s3) = site.new_stores("another").await;
     let (metadata, blobs) = site.config.of_cell(1).unwrap().open().await.unwrap();
     let host = &shardproof_coordinator::host::OperatingSystem;
-    shardproof_coordinator::opening::found(&*metadata, &blobs, host, <_>::default()).await.unwrap();
+    opening::found(&*metadata, &blobs, host, <_>::default()).await.unwrap();
+    let term = metadata.lead("another").await.unwrap();
+    let (sealed, _) = opening::open(term.clone(), blobs, 1, <_>::default()).await.unwrap();
+    sealed.commit(vec![put(key::floor("carol"), &0u64)]).await.unwrap();
+    term.resign().await;
+    // Even a service that was once restored takes none, when it has looked for its own cells.
+    let table = fs::read_to_string(site.dir.path().join("cells.toml")).unwrap();
+    site.write_table("");
+    site.first.coordinator().process.kill();
+    assert!(run_on(&site.first.config, &["restore"]).await.status.success());
+    site.first.coordinator().process.restart().unwrap();
+    site.first.service.cluster.operator().unwrap().cells().await.unwrap();
+    site.write_table(&table);
+    site.first.service.impatient("operator").add_cells(2).await.unwrap_err();
+
     site.write_table(&format!("[1]\ns3 = ['http://{}']", s3.address));
     site.first.service.impatient("operator").add_cells(2).await.unwrap_err();
 
