@@ -11,3 +11,8 @@
 **Cost.** Nothing while marks are there. Such a restore needs `--accept-loss`, even if its backup has everything.
 
 **Tests.** `a_bucket_that_is_emptied_under_a_term_…`, in the store's `sealed/marks.rs`.
+
+## Still open
+
+A tool that lists and then deletes spares the marks that were written in between, so the leader goes on. Each lost blob is reported when it is read, and `backup` and `restore --from` find them all.
+A blob that is written once and never tidied, and that each term looks for, would show it. That has not been tried.

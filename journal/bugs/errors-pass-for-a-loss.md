@@ -21,3 +21,7 @@ Our Garage says when every node has lost a block. That is a loss, and is now bel
 **Cost.** A job whose blob has a real bad sector, on any store but our Garage, no longer fails after 20 s. It waits for the remedy or its deadline. A job's status has a new field, and Garage must be built again.
 
 **Tests.** `api/bad_bucket/unreadable.rs`, and `a_blob_is_unreadable_…` in the lab's `stores/transfers.rs`. The tests that required `Damaged` after errors now require `Unreadable`, and those of the service require the blob's name and then a proof.
+
+## Still open
+
+An audit waits for an unreadable pack, and so does its run's receipt. If the job is proved by then, no submission mends that pack, so the operator must delete it. A fault run showed this once, on a single coordinator, before packs had [two copies](witness-has-one-copy.md) there.
