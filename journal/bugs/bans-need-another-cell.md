@@ -11,10 +11,12 @@
 
 **The same mistake elsewhere.** `/v1/capacity`, `/v1/drains` and `/v1/evidence` also went to cell 0 unless they named a cell. They now go to the first cell whose leader is posting. And cell 0 gave new tenants to a cell that had been away for any time. It now passes over one that has been silent for 10 s.
 
+**What a test of these fixes found.** A cell posted only its own convicts, so a third cell never learnt the bans of one that was away. It now posts all that it knows. And revocations from before the upgrade never reached the disk of a lone coordinator. Each term now copies those of its stores.
+
 **Not done.** A cell could admit no worker while it cannot read another's bans. Then one cell's outage would stop them all, and a worker that is already there may be the convict. So a verdict that no other cell has read before its store went away bans nobody elsewhere until that store is back. Its worker's answers are checked there like anybody's.
 
 Bans are not kept on the coordinators' disks. After a restore they would mark workers as faulty with no verdict or evidence to show.
 
-**Cost.** One small record for each convict in each other cell, which is never archived. One synced file on each coordinator for each revocation. A revocation outlasts a restore only if a coordinator that has kept its disk leads.
+**Cost.** One small record for each convict in each other cell, which is never archived. One synced file on each coordinator for each revocation. A revocation outlasts a restore only if a coordinator that has kept its disk leads, which is still open. A standby has no way yet to hand its copy to the leader.
 
 **Tests.** `cells/outages.rs` in the operator's tests.

@@ -15,6 +15,8 @@
 
 A barred worker gets no work of that circuit until then. So each benched key costs a job one run at most under one leader.
 
+A test of this fix found that an election cleared the bench. The next leader now benches the worker again, if its audit leaves only that one untried.
+
 **What is left.** A lie by a worker that is not benched still fails its job if the key for its trial is lost. The reason names the key, and is how the tenant learns to register the circuit again.
 
 **Cost.** If only barred workers are left, the job waits for another until its deadline.

@@ -12,6 +12,8 @@ A cursor on disk would save one pass after a restart. It would be one more file 
 
 **Lost bundles.** A later test of the connectors found that each bundle which a restore had given up held a judge for a minute, before any new liar was heard. A fetch now gives up after a second, and new cases go first.
 
+**Lost verdicts.** A test of this fix found that one lost page of old verdicts kept every judge from all later ones. A judge now looks beyond a place that it cannot read, and comes back to it.
+
 **The same function.** A failed objection returned before the judge looked at its funds, so an empty account never got the warning meant for it. And only the first objection was ever taken back, so one that kept failing held up the rest. They now take turns.
 
 **Cost.** A judge reads the stakes in every round, and starts two children for each cell.

@@ -118,6 +118,8 @@ pub struct Core {
     challenges: Commits<Next>,
     /// Convicts who are yet to be told. A ban is never shown before a mark holds its verdict.
     dismissals: Commits<Address>,
+    /// The convicts of other cells.
+    adopted_bans: Vec<Convict>,
     issued: u64,
     awaited: u64,
     effects: Commits<Action>,
@@ -145,7 +147,7 @@ impl Core {
         let mut fleet =
             Fleet::new(now, Scheduler::new(now, tuning, rng.random(), standing), sizing);
         records.proving.verdicts.convicts.iter().for_each(|&convict| fleet.ban(convict));
-        records.banned.into_iter().for_each(|convict| fleet.ban(convict));
+        records.banned.iter().for_each(|&convict| fleet.ban(convict));
         let mut core = Self {
             ledger: Ledger::recover(now, limits, rng.random(), records.ledger, circuits),
             fleet,
@@ -155,6 +157,7 @@ impl Core {
             moves: Commits::default(),
             challenges: Commits::default(),
             dismissals: Commits::default(),
+            adopted_bans: records.banned,
             issued: 0,
             awaited: 0,
             effects: Commits::default(),
@@ -270,7 +273,13 @@ impl Core {
         convicts.retain(|&convict| self.fleet.ban_from_elsewhere(convict));
         let writes = Vec::from_iter(convicts.iter().map(|it| put(key::banned(it.worker()), &())));
         writes.chunks(MAX_WRITES).for_each(|some| self.commit(some.to_vec()));
+        self.adopted_bans.extend(convicts);
         self.route();
+    }
+
+    /// This cell's convicts, and those that it has adopted.
+    pub fn convicts(&self) -> Vec<Convict> {
+        [&self.proving.verdict_feed().convicts[..], &self.adopted_bans].concat()
     }
 
     /// These have been proven in other cells, each for so many proofs. Those that are here are so now.

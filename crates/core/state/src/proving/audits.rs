@@ -153,7 +153,7 @@ impl Proving {
         self.convict(convictions);
         match lacks {
             Some(Lack::Key(key)) => {
-                self.spawn(run, Work::AwaitKey(key));
+                self.await_key(run, key, &clearance.untried);
                 if self.overdue.contains(&run) {
                     self.audits.cleared.insert(run, clearance);
                     return self.account(run);

@@ -104,6 +104,15 @@ impl Proving {
         self.stall(task, (waited / 8).clamp(SECOND, LONGEST_DELAY));
     }
 
+    /// An audit lacks the key for the trials of these workers. If that is one worker, it is benched,
+    /// as the leader whose blame first lacked the key had benched it.
+    pub(super) fn await_key(&mut self, run: Id, key: Digest, untried: &BTreeSet<Address>) {
+        let task = self.task(run, Work::AwaitKey(key));
+        self.tasks
+            .insert(task.number, (run, untried.first().copied().filter(|_| untried.len() == 1)));
+        self.emit(Event::Run(task));
+    }
+
     fn stop_waiting(&mut self, run: Id) {
         for wait in self.key_waits.values_mut().filter(|wait| wait.run == run) {
             wait.overdue_at = self.now + PATIENCE;

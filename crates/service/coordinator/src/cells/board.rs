@@ -30,7 +30,7 @@ const OUT_OF_REACH: Duration = Duration::from_secs(3);
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Register {
     pub directory: Directory,
-    /// Of this cell's own verdicts.
+    /// With those of other cells, which a third may not be able to read.
     pub convicts: Vec<Convict>,
     pub revoked: Revoked,
     /// Cell 0's history. This cell takes no more tenants from an earlier one.

@@ -139,7 +139,7 @@ impl Liaison<'_> {
             let draft = self.leader.peek(move |driver| {
                 let (directory, revoked) =
                     driver.core.ledger(|it| (it.directory().clone(), it.revoked().clone()));
-                let convicts = driver.core.proving(|it| it.verdict_feed().convicts.clone());
+                let convicts = driver.core.convicts();
                 Register { directory, revoked, convicts, history }
             });
             let draft = draft.await?;

@@ -50,8 +50,11 @@ impl Cells {
         Ok(())
     }
 
-    /// Gives a new term those that this coordinator has kept.
+    /// Gives a new term those that this coordinator has kept, and keeps those of its stores.
     pub(super) async fn recall_revocations(&self, leader: &Leader) -> Result<(), ApiError> {
+        if self.site.revocations_file().is_some() {
+            self.keep_revocations(&leader.revocations().await?).await;
+        }
         let kept = self.revoked.lock().await.clone();
         if kept.is_empty() { Ok(()) } else { leader.take_bans(Vec::new(), kept).await }
     }

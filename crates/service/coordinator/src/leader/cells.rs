@@ -42,6 +42,10 @@ impl Leader {
         self.with_revocations(move |ledger| ledger.adopt_revocations(&revoked)).await
     }
 
+    pub(crate) async fn revocations(&self) -> Result<Revoked> {
+        self.peek(|driver| driver.core.ledger(|ledger| ledger.revoked().clone())).await
+    }
+
     pub(crate) fn has_revocations(&self) -> bool {
         !self.revoked.borrow().is_empty()
     }

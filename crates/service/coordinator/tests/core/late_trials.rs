@@ -592,6 +592,21 @@ async fn if_it_lies_again_that_job_waits_for_an_honest_worker() {
 }
 
 #[tokio::test]
+async fn so_it_does_under_the_next_leader() {
+    let mut service = Service::start(1).await;
+    service.damage_shards().await;
+    service.run(2 * SECOND, first_lies).await;
+    service.change_leader();
+    service.join(0);
+    service.submit(1).await;
+    service.run(30 * SECOND, first_lies).await;
+    service.join(1);
+    service.run(30 * SECOND, first_lies).await;
+    let all = service.core.overview();
+    assert_eq!((all.proofs, all.failures, all.failed_attempts), (1, 0, 1));
+}
+
+#[tokio::test]
 async fn a_receipt_from_memory_reads_nothing_and_is_what_a_later_leader_would_draw_up() {
     let mut service = Service::start(4).await;
     service.holds = |task| matches!(task.work, Work::Account(_));

@@ -13,6 +13,8 @@ use shardproof_protocol::api::{MAX_CELLS, VerdictSummary};
 
 /// After so many, the cases so far are heard.
 const PAGES_AT_ONCE: usize = 64;
+/// The service archives so many verdicts together, and so may lose them together.
+const ARCHIVED_TOGETHER: u64 = 512;
 
 /// The workers whose stakes can be slashed.
 pub(super) type Held = Arc<BTreeSet<Address>>;
@@ -25,6 +27,8 @@ pub(super) struct Cases {
     held: Held,
     /// Whether that was the feed's end.
     is_at_end: bool,
+    /// In how many rounds in a row nothing could be read, here or further on.
+    failures: u64,
     evidence: BTreeMap<Address, BTreeSet<Digest>>,
 }
 
@@ -42,7 +46,8 @@ impl Cases {
         self.evidence.retain(|worker, _| held.contains(worker));
         let (known, mut last) = (self.last.clone(), self.last.clone());
         for _ in 0..PAGES_AT_ONCE {
-            let mut new = page(last.as_ref().map_or(0, |it| it.number.saturating_add(1))).await?;
+            let from = last.as_ref().map_or(0, |it| it.number.saturating_add(1));
+            let mut new = self.next_readable(from, &page).await?;
             new.iter().filter(|it| held.contains(&it.worker)).for_each(|it| self.note(it));
             self.is_at_end = new.is_empty();
             let Some(end) = new.pop() else { break };
@@ -50,12 +55,35 @@ impl Cases {
         }
         // A restore numbers the feed again. This is asked last, in case it fell among those reads.
         if let Some(known) = known
-            && page(known.number).await?.first() != Some(&known)
+            && page(known.number).await.unwrap_or_default().first() != Some(&known)
         {
             last = None;
         }
         self.last = last;
         Ok(())
+    }
+
+    /// The service refuses to read past a verdict that it has lost. That must shield no later liar,
+    /// so this looks beyond it, and further in each round.
+    async fn next_readable(
+        &mut self,
+        from: u64,
+        page: &impl AsyncFn(u64) -> Result<Vec<VerdictSummary>>,
+    ) -> Result<Vec<VerdictSummary>> {
+        let (read, failures) = (page(from).await, std::mem::take(&mut self.failures));
+        let Err(error) = read else { return read };
+        let archived =
+            |ahead: u64| (from / ARCHIVED_TOGETHER + ahead).saturating_mul(ARCHIVED_TOGETHER);
+        for beyond in BTreeSet::from([from.saturating_add(1), archived(1), archived(1 + failures)])
+        {
+            if let Ok(later) = page(beyond).await {
+                tracing::warn!("the verdicts from {from} on will be read again: {error:#}");
+                self.held = Held::default();
+                return Ok(later);
+            }
+        }
+        self.failures = failures + 1;
+        Err(error)
     }
 
     /// Each worker, with the evidence of a verdict on it.
@@ -75,11 +103,14 @@ mod tests {
 
     use super::*;
 
+    const LOST: u8 = 255;
+
     /// Reads a feed that has one verdict a page, on each of these workers. Returns how many pages.
     async fn read(cases: &mut Cases, held: &[u8], feed: &[u8]) -> usize {
         let pages = Cell::new(0);
         let page = async |number: u64| {
             pages.set(pages.get() + 1);
+            anyhow::ensure!(feed.get(number as usize) != Some(&LOST), "it is lost");
             let verdict = |&worker: &u8| VerdictSummary {
                 cell: 0,
                 number,
@@ -94,7 +125,7 @@ mod tests {
             Ok(Vec::from_iter(feed.get(number as usize).map(verdict)))
         };
         let held = Arc::new(held.iter().map(|&it| Address([it; 20])).collect());
-        cases.read(held, page).await.unwrap();
+        assert!(cases.read(held, page).await.is_ok() || feed.contains(&LOST));
         pages.get()
     }
 
@@ -119,6 +150,20 @@ mod tests {
             read(&mut cases, held, &feed).await;
         }
         assert_eq!(accused(&cases), [3, 99]);
+    }
+
+    #[tokio::test]
+    async fn lost_verdicts_hide_no_later_one_and_are_read_once_they_are_mended() {
+        for lost in [1, 512, 1536] {
+            let (mut cases, mut feed) = (Cases::default(), [vec![LOST; lost], vec![7]].concat());
+            for expected in [&[7][..], &[3, 7]] {
+                for _ in 0..3 {
+                    read(&mut cases, &[3, 7], &feed).await;
+                }
+                assert_eq!(accused(&cases), expected);
+                feed[..lost].fill(3);
+            }
+        }
     }
 
     #[tokio::test]

@@ -33,7 +33,9 @@ pub struct Clerk {
 
 impl Clerk {
     /// `service` has the variables with which `binary` reaches the service.
-    pub fn new(binary: PathBuf, service: Vec<(&'static str, String)>) -> Result<Self> {
+    pub fn new(binary: PathBuf, mut service: Vec<(&'static str, String)>) -> Result<Self> {
+        // A verdict or bundle that is lost must hold up no other, and the judge will ask again.
+        service.push(("SHARDPROOF_PATIENCE", "1".into()));
         let [fastest, .., portable] = Kernel::available()[..] else {
             bail!("a judge replays on two kernels, so it needs an x86-64 processor with AVX2");
         };
@@ -57,9 +59,7 @@ impl Clerk {
     pub(super) async fn fetch(&self, cell: u32, evidence: Digest, bundle: &Path) -> Result<()> {
         let (cell, evidence) = (cell.to_string(), evidence.to_string());
         let mut fetch = self.command(["evidence", "fetch", &evidence, "--cell", &cell, "--out"]);
-        // A bundle that is lost must hold up no other, and the judge will ask again.
-        fetch.arg(bundle).envs(self.service.clone()).env("SHARDPROOF_PATIENCE", "1");
-        answer::<IgnoredAny>(&mut fetch).await.map(drop)
+        answer::<IgnoredAny>(fetch.arg(bundle).envs(self.service.clone())).await.map(drop)
     }
 
     /// A bug in one kernel would mislead every judge alike, so two must find the same true answer.

@@ -79,8 +79,7 @@ fn refusals(worker: &Process) -> usize {
     fs::read_to_string(worker.log()).unwrap().matches("revoked").count()
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_cell_keeps_the_bans_of_another_whose_notices_are_gone() {
+async fn with_a_convict_of_a_lost_cell() -> Service {
     let service = Service::start(2, 0).await;
     service.convict_in(1).await;
     until("the ban in cell 0", async || service.has_a_ban_in(0).await).await;
@@ -89,7 +88,12 @@ async fn a_cell_keeps_the_bans_of_another_whose_notices_are_gone() {
     coordinator.process.kill();
     fs::remove_dir_all(coordinator.disk.join("cells/1")).unwrap();
     coordinator.process.restart().unwrap();
-    assert!(service.has_a_ban_in(0).await);
+    service
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cell_keeps_the_bans_of_another_whose_notices_are_gone() {
+    assert!(with_a_convict_of_a_lost_cell().await.has_a_ban_in(0).await);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -109,8 +113,8 @@ async fn a_cell_revokes_a_ticket_and_counts_its_cores_while_cell_0_is_away() {
     until("it is out", async || refusals(&worker) > 0 && !service.has_a_worker_in(1).await).await;
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_ticket_stays_revoked_after_a_restore_from_an_earlier_backup() {
+/// The coordinator's own copy is lost, in a term of its own or with the stores.
+async fn is_let_in_after_a_restore(loses_copy_earlier: bool, loses_disk: bool) -> bool {
     let service = Service::start_with(1, 0, |plan| plan.coordinator_command.extend(by_ticket()));
     let service = service.await;
     let (coordinator, folder) = (&service.cluster.coordinators[0], &service.folder);
@@ -121,16 +125,46 @@ async fn a_ticket_stays_revoked_after_a_restore_from_an_earlier_backup() {
     service.operator.revoke(revocation).await.unwrap();
 
     coordinator.process.kill();
+    if loses_copy_earlier {
+        fs::remove_file(coordinator.disk.join("seen-marks.revoked")).unwrap();
+        coordinator.process.restart().unwrap();
+        worker.restart().unwrap();
+        until("a refusal", async || refusals(&worker) > 0).await;
+        worker.kill();
+        coordinator.process.kill();
+    }
+    let before = refusals(&worker);
     for entry in fs::read_dir(&coordinator.disk).unwrap().map(Result::unwrap) {
-        if !entry.file_name().to_string_lossy().starts_with("seen-marks") {
+        if loses_disk || !entry.file_name().to_string_lossy().starts_with("seen-marks") {
             fs::remove_dir_all(entry.path()).or_else(|_| fs::remove_file(entry.path())).unwrap();
         }
     }
     folder.run(0, "restore --dir coordinator-0 --from backup --replace --accept-loss");
     coordinator.process.restart().unwrap();
     worker.restart().unwrap();
-    until("an answer", async || refusals(&worker) > 0 || service.has_a_worker_in(0).await).await;
-    assert!(!service.has_a_worker_in(0).await);
+    until("an answer", async || refusals(&worker) > before || service.has_a_worker_in(0).await)
+        .await;
+    service.has_a_worker_in(0).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_ticket_stays_revoked_after_a_restore_from_an_earlier_backup() {
+    for loses_copy_earlier in [false, true] {
+        assert!(!is_let_in_after_a_restore(loses_copy_earlier, false).await);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue")]
+async fn a_ticket_stays_revoked_though_the_leaders_disk_was_lost_too() {
+    assert!(!is_let_in_after_a_restore(false, true).await, "known issue: the leader has no copy");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cell_passes_on_the_bans_of_one_that_is_away() {
+    let service = with_a_convict_of_a_lost_cell().await;
+    service.operator.add_cells(3).await.unwrap();
+    until("the ban in cell 2", async || service.has_a_ban_in(2).await).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
