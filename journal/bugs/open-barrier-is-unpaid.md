@@ -8,6 +8,8 @@
 
 **Fix.** A run that ends with no proof appends the signatures of those answers to its journal. The audit and the receipt treat them like replies whose bodies were lost: they are sampled by their signatures, and credited as `redone`.
 
+Our first version drew one sample from all of a worker's lines. A test of the fix showed that a worker who lied only at that barrier was then often paid. Those lines now get a sample of their own.
+
 **In the same audit.** Only whole attempts were checked, so in a run that ended halfway a false round was found only by the sample's luck. The audit now makes the checks that the attempt allows, and replays each chunk that fails one.
 
 **What is left.** Three kinds of honest work still have no line: early steps of an upload that is never submitted, a step that blame has a second worker repeat, and answers that a leader had not recorded when it died, if the run ends before they come again. In an unproved run, a lie that no check can show yet is still only sampled. To replay them all would be to compute the proof.

@@ -146,7 +146,7 @@ async fn sample(
     for own in by_worker(lines, &mut rng) {
         let (worker, is_spare) = (own[0].worker, own[0].is_consistent);
         let (mut left, mut lacks) = (Vec::from_iter(0..own.len()), None);
-        let mut is_done = is_spare && audited.samples >= most;
+        let mut is_done = is_spare && audited.samples >= most || court.convicts.contains(&worker);
         while !is_done
             && let Ok(&drawn) = left.choose_weighted(&mut rng, |&it| costs[own[it].barrier].max(1))
         {
@@ -191,11 +191,12 @@ fn spec(task: &Audit, key: &[u8], upload: Id) -> Result<RunSpec, Setback> {
 }
 
 /// Each worker's lines that need a sample, or all of its lines if none does. Those workers come last,
-/// and the order is otherwise random.
+/// and the order is otherwise random. No check reads an answer of which only the signature is left, so
+/// such lines get a sample of their own.
 fn by_worker<'a>(lines: Vec<Line<'a>>, rng: &mut ChaCha12Rng) -> Vec<Vec<Line<'a>>> {
     let mut own = BTreeMap::<_, Vec<_>>::new();
     for line in lines {
-        own.entry(line.worker).or_default().push(line);
+        own.entry((line.worker, line.lost.is_some())).or_default().push(line);
     }
     let mut all = Vec::from_iter(own.into_values());
     for lines in all.iter_mut().filter(|lines| !lines.iter().all(|it| it.is_consistent)) {

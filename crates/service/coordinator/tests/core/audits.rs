@@ -236,6 +236,22 @@ async fn the_answers_at_the_barrier_where_a_run_ends_are_paid_or_judged() {
 }
 
 #[tokio::test]
+async fn true_answers_at_earlier_barriers_do_not_cover_for_lies_at_that_one() {
+    let mut service = Service::start(8).await;
+    let script = |_, it: &Request| match (it.query.name(), it.place.chunk) {
+        ("table", 0) => Vec::new(),
+        ("table", _) => vec![0],
+        (_, chunk) => vec![chunk],
+    };
+    service.run(500 * MILLISECOND, script).await;
+    let liars = service.asked.iter().filter(|it| it.1 == "table" && it.2 > 0).map(|it| it.0);
+    let liars = BTreeSet::from_iter(liars).len();
+    service.core.ledger(|l| l.cancel("tenant", 0)).unwrap();
+    service.run(SECOND, script).await;
+    assert!(liars > 3 && service.faulty() == liars, "{liars}");
+}
+
+#[tokio::test]
 async fn an_audit_keeps_one_sample_of_its_allowance_for_each_replay() {
     let mut service = Service::start(4).await;
     service.holds = |task| matches!(task.work, Work::Audit(_));
