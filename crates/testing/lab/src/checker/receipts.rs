@@ -204,9 +204,12 @@ fn pays_fairly(
     }
 }
 
-/// Whether a worker has lied in this run and another, in chunks whose keys were damaged.
+/// Whether this is the second run in which some worker has lied about a chunk with a damaged key.
 fn has_relapse(view: &View, receipt: &Receipt) -> bool {
     let untried = || view.record.logs.iter().filter(|lie| super::blame::lacks_keys(view, lie));
     let mut here = untried().filter(|lie| lie.run == receipt.run);
-    here.any(|lie| untried().any(|other| other.worker == lie.worker && other.run != lie.run))
+    here.any(|lie| {
+        let mut runs = untried().filter(|it| it.worker == lie.worker).map(|it| it.run);
+        runs.next().and_then(|first| runs.find(|&run| run != first)) == Some(receipt.run)
+    })
 }
