@@ -70,8 +70,8 @@ async fn a_cut_whose_key_would_fill_the_leader_is_refused_with_a_size_that_fits(
     service.alice.register(&file, None, |_| {}).await.unwrap();
 }
 
-#[tokio::test]
-async fn a_refusal_for_want_of_room_does_not_outlast_its_cause() {
+/// A service with no worker, and how many live batches fill Alice's quota.
+async fn full_of_live_jobs() -> (Service, u64) {
     let service =
         Service::start(Shape { flags: "--storage-quota-mib 1", workers: 0, ..SMALL }).await;
     let mut batches = 0;
@@ -84,13 +84,38 @@ async fn a_refusal_for_want_of_room_does_not_outlast_its_cause() {
     {
         batches += 1;
     }
+    (service, batches)
+}
+
+#[tokio::test]
+async fn a_refusal_for_want_of_room_does_not_outlast_its_cause() {
+    let (service, batches) = full_of_live_jobs().await;
+    // A cancelled job keeps its witness, and frees no room by itself.
+    for batch in 0..batches {
+        service.alice.cancel(batch).await.unwrap();
+    }
     let file = service.folder.path("circuit");
     assert_eq!(code(service.alice.register(&file, Some(16), |_| {}).await), ErrorCode::Forbidden);
     for batch in 0..batches {
-        service.alice.cancel(batch).await.unwrap();
         service.alice.skip(batch).await.unwrap();
     }
     service.alice.register(&file, Some(16), |_| {}).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_registration_waits_for_the_room_that_live_jobs_will_free() {
+    let (service, batches) = full_of_live_jobs().await;
+    let free = async {
+        let log = || crate::lone::log(&service.cluster.coordinators[0]);
+        let is_waiting = async || log().contains("a registration waits for room");
+        crate::service::eventually("its wait", is_waiting).await;
+        for batch in 0..batches {
+            service.alice.cancel(batch).await.unwrap();
+            service.alice.skip(batch).await.unwrap();
+        }
+    };
+    let file = service.folder.path("circuit");
+    tokio::join!(service.alice.register(&file, Some(16), |_| {}), free).0.unwrap();
 }
 
 #[tokio::test]
