@@ -117,6 +117,10 @@ are not kept up to date with the code; [`docs/`](../docs) is. Several cite `scri
 | [crate-split](crate-split.md) | Why is the coordinator four crates? |
 | [etcd-releases](etcd-releases.md) | Which releases of etcd do we test, and what is known of 3.6? |
 | [older-programs](older-programs.md) | Which code served only to let older programs run? |
+| [spans-as-a-state-machine](spans-as-a-state-machine.md) | How do a span and its batches change together? |
+| [paid-once](paid-once.md) | How is each piece of work paid once, whatever a restore does? |
+| [making-way](making-way.md) | When does a leader hand its cell to a standby? |
+| [what-no-store-can-tell](what-no-store-can-tell.md) | Which faults of the stores can the service not detect? |
 
 ## Testing and measuring
 
@@ -167,6 +171,7 @@ are not kept up to date with the code; [`docs/`](../docs) is. Several cite `scri
 | [campaign-runs](campaign-runs.md) | What did each run of the campaign do, and which planted bugs did it catch? |
 | [results](results.md) | What did each recorded comparison of commits measure? |
 | [changes-to-80150ee](changes-to-80150ee.md) | What did each fix up to 80150ee change, and cost? |
+| [review-replaced-tests](review-replaced-tests.md) | Is each test that was replaced after dd873cc as strict as before? |
 
 ## Bugs
 
