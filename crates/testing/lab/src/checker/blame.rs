@@ -117,7 +117,7 @@ pub fn check(view: &View, report: &mut Report) -> BTreeSet<(Address, Id)> {
 }
 
 /// Evidence holds the chunk's keys, so a lie about a chunk that lacks one during its job may go unpunished.
-pub(super) fn lacks_keys(view: &View, lie: &rogue::Record) -> bool {
+fn lacks_keys(view: &View, lie: &rogue::Record) -> bool {
     let Some(batch) = view.batches.get(&Name { tenant: &lie.tenant, batch: lie.batch }) else {
         return false;
     };

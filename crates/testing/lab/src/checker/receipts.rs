@@ -204,12 +204,20 @@ fn pays_fairly(
     }
 }
 
-/// Whether this is the second run in which some worker has lied about a chunk with a damaged key.
+/// Whether this is one of the first two runs in which some worker has lied while a key was damaged.
+/// Either may come to blame first, and that replays the liar's other chunks too.
 fn has_relapse(view: &View, receipt: &Receipt) -> bool {
-    let untried = || view.record.logs.iter().filter(|lie| super::blame::lacks_keys(view, lie));
-    let mut here = untried().filter(|lie| lie.run == receipt.run);
-    here.any(|lie| {
-        let mut runs = untried().filter(|it| it.worker == lie.worker).map(|it| it.run);
-        runs.next().and_then(|first| runs.find(|&run| run != first)) == Some(receipt.run)
+    let met_damage = |name| {
+        let mut places =
+            view.batches.get(&name).into_iter().flat_map(|it| view.damaged_inputs(it, u64::MAX));
+        places.any(|place| place.key().starts_with("keys/"))
+    };
+    let lies = view.record.logs.iter().filter(|it| it.event == Event::Lie);
+    let lies =
+        Vec::from_iter(lies.filter(|it| met_damage(Name { tenant: &it.tenant, batch: it.batch })));
+    lies.iter().filter(|lie| lie.run == receipt.run).any(|lie| {
+        let mut runs = lies.iter().filter(|it| it.worker == lie.worker).map(|it| it.run);
+        let first = runs.next().expect("it has lied");
+        runs.find(|&run| run != first).is_some_and(|second| [first, second].contains(&receipt.run))
     })
 }
