@@ -118,13 +118,18 @@ pub fn check(view: &View, report: &mut Report) -> BTreeSet<(Address, Id)> {
 
 /// Evidence holds the chunk's keys, so a lie about a chunk that lacks one during its job may go unpunished.
 fn lacks_keys(view: &View, lie: &rogue::Record) -> bool {
+    meets_damage(view, lie, |blob| lie.keys.iter().any(|key| blob == format!("keys/{key}")))
+}
+
+/// Whether such a blob was damaged while the lie's job was live.
+pub(super) fn meets_damage(view: &View, lie: &rogue::Record, is_it: impl Fn(&str) -> bool) -> bool {
     let Some(batch) = view.batches.get(&Name { tenant: &lie.tenant, batch: lie.batch }) else {
         return false;
     };
     let ended =
         batch.sightings.iter().filter(|(_, seen)| seen.is_final()).map(|(line, _)| line.end);
     let mut damaged = view.damaged_inputs(batch, ended.min().unwrap_or(u64::MAX));
-    damaged.any(|place| lie.keys.iter().any(|key| place.key() == format!("keys/{key}")))
+    damaged.any(|place| is_it(place.key()))
 }
 
 /// The request to which the evidence shows a false answer.

@@ -67,18 +67,24 @@ pub fn check(view: &View, convicts: &BTreeSet<(Address, Id)>, report: &mut Repor
     pays_nobody_for_garbage(view, feed, report);
     // Batches with one statement race, and all take the first proof. So it is a statement that
     // is proved exactly once.
-    let mut proofs = BTreeMap::new();
+    let (mut proofs, mut barred) = (BTreeMap::new(), BTreeSet::new());
     for (name, batch) in &view.batches {
         let Some((_, job)) = batch.last_status() else { continue };
         let receipts = of_batch.remove(name).unwrap_or_default();
         let (all, proved) = (receipts.len(), receipts.iter().filter(|each| each.proved).count());
         let published = job.state == JobState::Published;
         // A run whose journal is damaged makes way for another, which `tries` does not count.
-        // So does one that a worker spoils while the trial of its earlier lie waits for a key.
-        let given_up = receipts.iter().filter(|each| {
-            !each.proved && (view.damaged_journal(each.run, u64::MAX) || has_relapse(view, each))
+        let (damaged, sound): (Vec<_>, Vec<_>) = (0..all)
+            .filter(|&at| !receipts[at].proved)
+            .partition(|&at| view.damaged_journal(receipts[at].run, u64::MAX));
+        let expected = job.tries as usize + damaged.len();
+        // So does one that a worker spoils while the trial of its other lie waits for a key. That
+        // worker is then barred, so it excuses no second run.
+        let spoiled = sound.into_iter().filter(|&at| {
+            relapsers(view, receipts[at]).into_iter().any(|worker| barred.insert(worker))
         });
-        let due = usize::from(job.attempts > 0)..=job.tries as usize + given_up.count();
+        let spoiled = spoiled.take(all.saturating_sub(expected)).count();
+        let due = usize::from(job.attempts > 0)..=expected + spoiled;
         let right = due.contains(&all) && (published || proved == 0);
         hold!(report, Receipts, right, "{name} has {all} receipts, {proved} of them for a proof");
         if published {
@@ -204,20 +210,20 @@ fn pays_fairly(
     }
 }
 
-/// Whether this is one of the first two runs in which some worker has lied while a key was damaged.
+/// The workers for whom this is one of the first two runs with a lie while a key was damaged.
 /// Either may come to blame first, and that replays the liar's other chunks too.
-fn has_relapse(view: &View, receipt: &Receipt) -> bool {
-    let met_damage = |name| {
-        let mut places =
-            view.batches.get(&name).into_iter().flat_map(|it| view.damaged_inputs(it, u64::MAX));
-        places.any(|place| place.key().starts_with("keys/"))
-    };
+fn relapsers(view: &View, receipt: &Receipt) -> Vec<Address> {
     let lies = view.record.logs.iter().filter(|it| it.event == Event::Lie);
-    let lies =
-        Vec::from_iter(lies.filter(|it| met_damage(Name { tenant: &it.tenant, batch: it.batch })));
-    lies.iter().filter(|lie| lie.run == receipt.run).any(|lie| {
-        let mut runs = lies.iter().filter(|it| it.worker == lie.worker).map(|it| it.run);
+    let is_key = |blob: &str| blob.starts_with("keys/");
+    let lies = Vec::from_iter(lies.filter(|lie| super::blame::meets_damage(view, lie, is_key)));
+    let has_relapsed = |worker: &Address| {
+        let mut runs = lies.iter().filter(|it| it.worker == *worker).map(|it| it.run);
         let first = runs.next().expect("it has lied");
         runs.find(|&run| run != first).is_some_and(|second| [first, second].contains(&receipt.run))
-    })
+    };
+    lies.iter()
+        .filter(|lie| lie.run == receipt.run)
+        .map(|lie| lie.worker)
+        .filter(has_relapsed)
+        .collect()
 }
