@@ -1,6 +1,6 @@
 # Review of the tests that were replaced after dd873cc
 
-A fault test may be replaced only by one as strict. This independent review compared each test, checker rule and promise that was changed or removed between dd873cc and 1b0b4d3c, and in the change 1c603003, with its earlier form. It also went back to twelve loosenings that an earlier review had found, which are marked *earlier*. All of it comes from reading: nothing was built or run, and the verdicts are for those commits. Rust tests were filtered for removed or changed lines, so a test that was loosened only by an added line could have been missed.
+A fault test may be replaced only by one as strict. This independent review compared each test, checker rule and promise that was changed or removed between dd873cc and 1b0b4d3c, and the count of receipts in da163683 and fb33187b, with its earlier form. It also went back to twelve loosenings that an earlier review had found, which are marked *earlier*. All of it comes from reading: nothing was built or run, and the verdicts are for those commits. Rust tests were filtered for removed or changed lines, so a test that was loosened only by an added line could have been missed.
 
 | test | commit | change | verdict |
 |---|---|---|---|
@@ -9,8 +9,9 @@ A fault test may be replaced only by one as strict. This independent review comp
 | P71 under overload (*earlier*) | 3440b925, f18a12de | Overload excuses no ordinary tenant. For the 100 that flood, the 90 s start at their turn, but only for jobs of the flood or its backlog, and by the backlog's end. | As strict as at first for all other jobs. An allowance remains for those, which must queue. P89 holds their rate meanwhile. |
 | `assert_unavailable`, in `stores/transfers.rs` | f0cbb35c, ad8509a4 | It demands `Unavailable` again. Two cases also take `Unreadable`: a store that gives up each read of the blob, and one that answers every read with 500. | As strict as at first for 503, 429, a trickle and an absent node. Rightly changed for those two, whose errors last. Neither may be a loss. |
 | `damage/judge.rs` | f0cbb35c, ad8509a4 | A live job that names its blob need not end. That is a breach unless the case `gives_errors`. | Rightly changed for errors. As strict as at first for wrong or missing bytes. |
-| The simulator's count of receipts | e1fe016d, 9505fa55 | `has_relapse` allows one more run: the second in which a worker lied about a chunk with a damaged key. | Rightly changed. |
-| The same count, widened again | 1c603003 | It excuses both of a worker's first two runs with a lie, if their batches met a damaged key. | Its reasons hold: either run may come to blame first, and the key may be another chunk's. But it is **looser** than they require. It excuses both runs at once, and counts any circuit's key, even one damaged after the job ended. That could hide a needless run. Excuse one of the two, for a key of its circuit that was damaged before its job ended. |
+| The simulator's count of receipts | e1fe016d, 9505fa55 | It allowed one more run: the second in which a worker lied about a chunk with a damaged key. | Rightly changed. `relapsers` has since replaced that rule. |
+| The same count, widened again | da163683 | It excused both of a worker's first two runs with a lie, if their batches met a damaged key. | Its reasons hold: either run may come to blame first, and the key may be another chunk's. But it was looser than they require: it excused both runs at once, and counted any circuit's key, even one damaged after the job ended. The next row narrows it. |
+| The same count, narrowed | fb33187b | `relapsers` names the workers for whom a run is one of their first two with a lie, in jobs that met a damaged key before they were seen to end. Each such worker excuses one unproved run in all, only where a job has a receipt too many, and never one that a damaged journal already excuses. | Better, but still slightly **looser** than the behaviour requires. Any circuit's key counts, and the two lies need share neither a circuit nor a spell of damage, so a worker that was never benched could excuse one needless run. Demand both, and a key of that circuit. It could also fail a right history: a worker may spoil a further run after an election or new damage, or if it lied in three before it was barred. |
 | `a_span_has_one_circuit_and_fits_…` | 6c3c615e, 8e430b1b | Replaced by `a_span_fits_a_transaction` and `a_span_ends_at_the_most_witnesses_of_its_circuit`. | As strict. As before, one case holds the limit, and another that a span is cut at its limit. A change of circuit is still tested. |
 | `a_wrong_start_can_be_taken_back_…` | 6c3c615e, 8e430b1b | Replaced by `both_laws_hold_in_every_order` and `a_start_far_ahead_can_be_taken_back`. | Stricter for near starts, and as strict for one far ahead. |
 | Four tests of jobs that outlive a leader, in `scenarios.rs` (*earlier*) | d182ce08, f18a12de | Jobs wait for their blows. Three tests demand every blow. `so_do_those_of_real_workers` runs a failover without `--sure-blows`. | Stricter in what they assert, and the earlier workload is back for failover. That run alone is slightly **looser**: it passes if no blow lands. |
