@@ -8,6 +8,8 @@
 
 **Fix.** It counts as failed. Halving ends with a span of one batch, which needs no copy. The call is answered with `conflict`: at first it stayed `unavailable`, and the client repeated each size for a minute.
 
+**Still open.** The original case has not passed. In its one run with this fix, the full bucket took no mark, and `GET /v1/spans` was refused.
+
 **Cost.** Spans are short until there is room.
 
 **Test.** `a_span_whose_copy_finds_no_room_is_halved`.
