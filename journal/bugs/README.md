@@ -190,6 +190,7 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [Lots were paid at the price of the batch before](lots-priced-by-another-batch.md)
 - [Machine code was loaded from a folder that others could write](machine-code-from-a-shared-folder.md)
 - [A backlog of many chunks dropped every worker, and took the core](many-chunks-drop-every-worker.md)
+- [A market that was killed at its first start never started again](market-killed-at-its-first-start.md)
 - [Marks filled a small Garage](marks-fill-garage.md)
 - [A false opening could cost a full-size job more than a second](marks-slow-blame.md)
 - [A mended proof was lost again once it was archived](mended-proof-lost-again.md)

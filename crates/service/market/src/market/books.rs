@@ -50,12 +50,27 @@ pub(super) struct Books {
     receipts: PathBuf,
 }
 
+/// Makes the database under another name, since redb refuses one whose making was cut short.
+fn create_whole(dir: &Path, path: &Path) -> Result<()> {
+    let folder = fs::File::open(dir)?;
+    folder.lock()?;
+    if !path.try_exists()? {
+        let draft = path.with_extension("new");
+        fs::write(&draft, "")?;
+        drop(Database::create(&draft)?);
+        fs::rename(draft, path)?;
+        folder.sync_all()?;
+    }
+    Ok(())
+}
+
 impl Books {
     /// Earnings add up over one contract's life, so another would pay them again.
     pub(super) fn open(dir: &Path, contract: &str) -> Result<Self> {
         let receipts = dir.join("receipts");
         fs::create_dir_all(&receipts)?;
         let path = dir.join("books.redb");
+        create_whole(dir, &path)?;
         let mut tables = Database::create(&path)?;
         tables.check_integrity()?;
         let change = tables.begin_write()?;

@@ -163,3 +163,13 @@ fn a_page_with_a_bad_receipt_changes_nothing() {
     assert_eq!(books.place(0, u64::MAX).unwrap().from, 0);
     assert_eq!(count(&books, 0.into(), &good, 1).unwrap(), 10);
 }
+
+#[test]
+fn a_first_start_that_was_killed_is_made_again() {
+    let dir = tempfile::tempdir().unwrap();
+    let draft = dir.path().join("books.new");
+    std::fs::write(&draft, [0; 4096]).unwrap();
+    drop(super::Books::open(dir.path(), "contract").unwrap());
+    assert!(!draft.exists());
+    assert!(super::Books::open(dir.path(), "another").is_err());
+}
