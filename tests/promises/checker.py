@@ -359,20 +359,8 @@ class Record:
                 min((b for b in after if b.t0 > cut["at"] and b.high < NEVER), key=lambda b: b.high, default=None),
             )
             lost[name] = max(0, top.low - low.high) if top and low else 0
-            # The bound holds "while the archive keeps up", so that is given three seconds.
-            last = max((b.t1 for b in before), default=0)
-            due = max((b for b in before if b.t1 < last - 3), key=lambda b: b.low, default=None)
-            if (
-                cut["kind"] == "restore"
-                and cut["how"] == "etcd-lost"
-                and not name.startswith("verdicts")
-                and due
-                and low
-                and due.low - low.high > self.run["recent_batches"] + 2
-            ):
-                broken.append(
-                    Broken("P62", f"{name}: {due.low - low.high} were lost with etcd", (due.n, cut["n"], low.n))
-                )
+            if lost[name] and (cut["kind"], cut["how"]) == ("restore", "etcd-lost"):
+                broken.append(Broken("P62", f"{name}: {lost[name]} were lost with etcd", (top.n, cut["n"], low.n)))
         self.losses.append(
             {
                 "line": cut["n"],
