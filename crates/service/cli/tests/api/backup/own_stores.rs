@@ -83,12 +83,16 @@ async fn no_cell_is_added_on_a_bucket_that_holds_another_services() {
     let (metadata, blobs) = site.config.of_cell(1).unwrap().open().await.unwrap();
     let host = &shardproof_coordinator::host::OperatingSystem;
     opening::found(&*metadata, &blobs, host, <_>::default()).await.unwrap();
+    let table = fs::read_to_string(site.dir.path().join("cells.toml")).unwrap();
+    let bucket_alone = format!("[1]\ns3 = ['http://{}']", s3.address);
+    site.write_table(&bucket_alone);
+    site.first.service.impatient("operator").add_cells(2).await.unwrap_err();
+
     let term = metadata.lead("another").await.unwrap();
     let (sealed, _) = opening::open(term.clone(), blobs, 1, <_>::default()).await.unwrap();
     sealed.commit(vec![put(key::floor("carol"), &0u64)]).await.unwrap();
     term.resign().await;
     // Even a service that was once restored takes none, when it has looked for its own cells.
-    let table = fs::read_to_string(site.dir.path().join("cells.toml")).unwrap();
     site.write_table("");
     site.first.coordinator().process.kill();
     assert!(run_on(&site.first.config, &["restore"]).await.status.success());
@@ -97,7 +101,7 @@ async fn no_cell_is_added_on_a_bucket_that_holds_another_services() {
     site.write_table(&table);
     site.first.service.impatient("operator").add_cells(2).await.unwrap_err();
 
-    site.write_table(&format!("[1]\ns3 = ['http://{}']", s3.address));
+    site.write_table(&bucket_alone);
     site.first.service.impatient("operator").add_cells(2).await.unwrap_err();
 
     site.write_table("");
