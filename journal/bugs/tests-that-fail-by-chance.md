@@ -34,3 +34,14 @@ Property tests draw new cases in each run. With 20,000 cases each, 22 of those f
 
 Reading found less than repeating did, and the worst find was no test's fault: a cell waited for ever under a coordinator that no worker could reach.
 An idle cell kept all its workers invited there, so it seemed to have none to spare, and that coordinator never made way.
+
+## A third search
+
+An independent reading listed the tests that still raced.
+
+| cause | fix |
+|---|---|
+| A blow to the leader raced a short job. | The job is held until its blow has landed, and both kinds of blow are demanded. |
+| In `crash_points.rs`, a crash could come before the chosen liar had its inputs, so the point was tried again. | The liar is chosen only as it computes. Every batch must have exactly one, and no point is tried twice. |
+| Two tests compared wall times. | They count CPU time and ticks. |
+| A test that hung held the whole run. | It fails after 40 minutes. |

@@ -70,7 +70,7 @@ impl Rig {
         let cluster = Cluster::start(plan).await.unwrap();
         let mut flags = vec!["--log-requests".to_owned()];
         if let Some(lie) = lie {
-            flags.extend(Faults::flags("cheater@all", 1, &dir.path().join("parts")));
+            flags.extend(Faults::flags("sure-cheater@all", 1, &dir.path().join("parts")));
             flags.extend(["--lies", lie].map(String::from));
         }
         cluster.fleet.add(vec![Role::Rogue(flags); WORKERS]).unwrap();
@@ -89,15 +89,12 @@ impl Rig {
 
     /// The sides of the writes whose keys start with `aim` are numbered from 0. This proves a batch
     /// for each of this lane's, with a crash there, and one more, in which the fuse outlasts the
-    /// receipt. Returns the number of that last one. `check` says whether the batch played its
-    /// scene, and if not, the same point gets another.
-    async fn crash_at_each(&self, aim: &str, mut check: impl AsyncFnMut(Proved) -> bool) -> u64 {
+    /// receipt. Returns the number of that last one.
+    async fn crash_at_each(&self, aim: &str, mut check: impl AsyncFnMut(Proved)) -> u64 {
         let mut point = self.lane;
         loop {
             let (proved, crashed) = self.prove_with_fuse(&format!("{point} {aim}")).await;
-            if !check(proved).await {
-                continue;
-            }
+            check(proved).await;
             if !crashed {
                 return point;
             }
@@ -106,7 +103,7 @@ impl Rig {
     }
 
     /// The same, where a job has exactly so many such writes.
-    async fn crash_at_all(&self, writes: u64, aim: &str, check: impl AsyncFnMut(Proved) -> bool) {
+    async fn crash_at_all(&self, writes: u64, aim: &str, check: impl AsyncFnMut(Proved)) {
         let beyond = (2 * writes..).find(|point| point % LANES == self.lane);
         assert_eq!(Some(self.crash_at_each(aim, check).await), beyond, "crashes at {aim}");
     }
@@ -244,7 +241,6 @@ async fn crash_at_every_write(lane: u64, scheme: Scheme, gates: u64) {
         assert_eq!((status.tries, status.attempts), (1, 1));
         jobs += 1;
         barriers.set(u64::from(status.barriers));
-        true
     };
     let anywhere = rig.crash_at_each("", &mut check).await;
     let barriers = barriers.get();
@@ -315,24 +311,20 @@ fn nor_does_one_after_a_false_round() {
 
 async fn crash_at_every_write_with_a_liar(lane: u64, scheme: Scheme, lie: &str) {
     let rig = Rig::start(lane, scheme, GATES, Some(lie)).await;
-    let (operator, mut verdicts, mut honest) = (rig.cluster.operator().unwrap(), 0, Vec::new());
+    let (operator, mut verdicts) = (rig.cluster.operator().unwrap(), 0);
     let mut check = async |proved: Proved| {
         let batch = proved.status.batch;
         let new = operator.verdicts(verdicts).await.unwrap();
         let lies = rig.records(Event::Lie).into_iter().filter(|lie| lie.batch == batch);
         let liars: BTreeSet<_> = lies.map(|lie| lie.worker).collect();
-        assert!(liars.len() <= 1, "batch {batch}");
+        assert_eq!(liars.len(), 1, "batch {batch}");
         assert_eq!(liars, new.iter().map(|verdict| verdict.worker).collect(), "batch {batch}");
-        assert!(rig.challenges_shown()[&batch] <= 1 + liars.len(), "batch {batch}");
-        // The crash can come before the liar has its inputs, and the next leader may ask another.
-        honest.extend(liars.is_empty().then_some(batch));
-        assert!(honest.len() <= 3, "nobody lied in batches {honest:?}");
+        assert!(rig.challenges_shown()[&batch] <= 2, "batch {batch}");
         for verdict in new {
             check_evidence(&operator, &verdict).await.unwrap();
             rig.cluster.fleet.replace(verdict.worker).unwrap();
             verdicts += 1;
         }
-        !liars.is_empty()
     };
     rig.crash_at_each("", &mut check).await;
     for aim in ["verdict/", "receipt/"] {
@@ -340,13 +332,12 @@ async fn crash_at_every_write_with_a_liar(lane: u64, scheme: Scheme, lie: &str) 
     }
     assert!(rig.has_stored_replies.get() || lie != "lie:table", "the tables fit in a record");
 
-    let (receipts, _) = rig.receipts(verdicts + honest.len() as u64).await;
+    let (receipts, _) = rig.receipts(verdicts).await;
     let verdicts = operator.verdicts(0).await.unwrap();
     for receipt in &receipts {
-        let convict = verdicts.iter().find(|it| it.batch == receipt.batch).map(|it| it.worker);
-        assert_eq!(convict.is_none(), honest.contains(&receipt.batch));
+        let convict = verdicts.iter().find(|it| it.batch == receipt.batch).unwrap().worker;
         for WorkerReceipt { worker, lines } in &receipt.workers {
-            let lied = Some(*worker) == convict;
+            let lied = *worker == convict;
             let is_fair = lines.iter().all(|line| lied == (line.credit == Credit::Forfeited));
             assert!(is_fair, "batch {}: {worker} has {lines:?}", receipt.batch);
         }

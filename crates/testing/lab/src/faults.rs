@@ -44,6 +44,8 @@ pub enum Fault {
     Mute,
     /// Keeps a job from ending while a blow is due.
     Hold,
+    /// A cheater who is cast only as it computes, so no crash or move of its chunk prevents the lie.
+    SureCheater,
 }
 
 /// A fault, in the jobs that its scenario names, in one batch alone, in every one, or by the clock:
@@ -110,7 +112,7 @@ impl FromStr for Seat {
 #[command(next_help_heading = "Seeded faults")]
 pub struct Faults {
     /// Take part in these faults: straggler, cheater, rotating, churn, spoiler, sleeper, rejoin,
-    /// staircase (among the colluders of --seat), understate, grab, mute, hold. With @BATCH after one, only
+    /// staircase (among the colluders of --seat), understate, grab, mute, hold, sure-cheater. With @BATCH after one, only
     /// in that batch, and with @all in every one. With @clock and --seat, one worker in twenty straggles,
     /// a new one cheats every 10 s, and churn ends each after 1,000 s on average. Tenants whose names start with "clean" are spared.
     #[arg(long, value_delimiter = ',', requires = "parts")]
@@ -153,6 +155,11 @@ impl Script for Faults {
         behaviours
     }
 
+    fn last_moment_lie(&mut self, request: &Request) -> Option<Behaviour> {
+        let is_cued = |cue: &Cue| cue.fault == Fault::SureCheater && cue.covers(&request.job);
+        self.faults.iter().any(is_cued).then(|| self.cheat(request))?
+    }
+
     fn answered(&mut self) {
         self.has_answered = true;
     }
@@ -187,18 +194,8 @@ impl Faults {
             Fault::Straggler => {
                 self.is_cast("straggler", request).then_some(Behaviour::Wait(PAUSE))
             }
-            Fault::Cheater => {
-                let lie = self.lie(turn(job) / JOBS_FOR_EACH_LIE + tenant_number(job));
-                // A chunk may change hands, so the part waits for the step at which it is played.
-                let from = match lie {
-                    Behaviour::Lie(step) => step,
-                    Behaviour::ZeroHelper => Step::Helper,
-                    Behaviour::FalseSelectors => Step::Table,
-                    Behaviour::Stale if !self.has_answered => return None,
-                    _ => Step::Wires,
-                };
-                (request.query.step() >= from && self.is_cast("liar", request)).then_some(lie)
-            }
+            Fault::Cheater => self.cheat(request),
+            Fault::SureCheater => None,
             Fault::Spoiler => Some(Behaviour::Spoiler),
             Fault::Sleeper => Some(Behaviour::Sleeper),
             Fault::Rejoin => self.noted("rejoin", job, Behaviour::Rejoin),
@@ -234,6 +231,19 @@ impl Faults {
                 None
             }
         }
+    }
+
+    fn cheat(&self, request: &Request) -> Option<Behaviour> {
+        let lie = self.lie(turn(&request.job) / JOBS_FOR_EACH_LIE + tenant_number(&request.job));
+        // A chunk may change hands, so the part waits for the step at which it is played.
+        let from = match lie {
+            Behaviour::Lie(step) => step,
+            Behaviour::ZeroHelper => Step::Helper,
+            Behaviour::FalseSelectors => Step::Table,
+            Behaviour::Stale if !self.has_answered => return None,
+            _ => Step::Wires,
+        };
+        (request.query.step() >= from && self.is_cast("liar", request)).then_some(lie)
     }
 
     fn play_spell(&self, fault: Fault) -> Option<Behaviour> {

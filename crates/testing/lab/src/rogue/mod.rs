@@ -310,7 +310,8 @@ impl Rogue {
         let digest = task.request().digest();
         let (_, slowness) = self.tasks.entry(digest).insert_entry((now, 1.0)).into_mut();
         let plan = self.plans.get(&digest);
-        let Some(Intent { request, behaviours, .. }) = plan.cloned() else { return task };
+        let Some(Intent { request, mut behaviours, .. }) = plan.cloned() else { return task };
+        behaviours.extend(self.script.last_moment_lie(&request));
         for behaviour in &behaviours {
             if let Behaviour::Slow(factor) = behaviour {
                 *slowness *= factor;

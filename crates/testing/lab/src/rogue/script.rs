@@ -16,6 +16,11 @@ pub trait Script: Send {
         Vec::new()
     }
 
+    /// A lie that is only chosen once the request has its inputs, and so is sure to be told.
+    fn last_moment_lie(&mut self, _: &Request) -> Option<Behaviour> {
+        None
+    }
+
     /// The worker has signed an answer.
     fn answered(&mut self) {}
 }
@@ -40,6 +45,10 @@ impl<A: Script, B: Script> Script for (A, B) {
 
     fn standing(&mut self) -> Vec<Behaviour> {
         [self.0.standing(), self.1.standing()].concat()
+    }
+
+    fn last_moment_lie(&mut self, request: &Request) -> Option<Behaviour> {
+        self.0.last_moment_lie(request).or_else(|| self.1.last_moment_lie(request))
     }
 
     fn answered(&mut self) {
