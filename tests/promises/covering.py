@@ -2,7 +2,7 @@
 
 import itertools
 
-from answers import WRITES, Seen, View, may_act, version
+from answers import Seen, View, may_act, version
 from programs import SPANS, statement_digest
 
 
@@ -46,9 +46,10 @@ def judge_ends(view: View, owner: str, mode: str, seen: list[Seen]) -> None:
 
 def has_cause(view: View, owner: str, code: str, t0: float, t1: float) -> bool:
     """With only spans, a span's batches are live. One may end under it, or have a witness that spoils it."""
-    calls = [call for op in WRITES for call in view.calls[op] if call["who"] == owner and call["t0"] < t1]
     passed = max((bound.low for bound in view.frontier[owner] if bound.t1 < t0), default=0)
-    calls = [call for call in calls if call["batch"] >= passed]
+    # A call that came after the backup is set aside, but its batch may have outlived the restore.
+    sent = (calls for (who, batch), calls in view.record.writes.items() if who == owner and batch >= passed)
+    calls = [call for call in itertools.chain(*sent) if call["t0"] < t1]
     if code in ("inconsistent_witness", "unsatisfied_witness"):
         return any(call.get("quality") == "mixed" for call in calls)
     return code == "cancelled" and any(
