@@ -23,6 +23,7 @@ OF_ACTS = {
     ("bad-blobs", "slice_of_a_lie"): promises(117),
     **{("passing-errors", kind): promises(118) for kind in ("pack", "shard", "cut_key", "copies")},
     ("cut-first",): promises(119),
+    ("starved-leader",): promises(142),
     ("slow-store",): promises(77),
     ("large-lie",): promises(44),
     ("sitter",): promises(69),

@@ -14,9 +14,11 @@ from clients import LIVE, Batch, Caller, Circuit
 from cluster import Node, now, sh
 from hostile import Hostile
 from programs import SLOT_S, blake3
+from starving import starved
 from unreadable import unreadable
 
-SCENES = ["hostile", "bad-blobs", "slow-store", "large-lie", "sitter", "passing-errors", "cut-first"]
+OF_A_GROUP = ["cut-first", "starved-leader"]
+SCENES = ["hostile", "bad-blobs", "slow-store", "large-lie", "sitter", "passing-errors", *OF_A_GROUP]
 BLOBS = ["pack", "shard", "cut_key", "copies", "slice_of_a_lie"]
 KEPT_TWICE = ("archive/job/", "archive/receipt/", "proofs/", "receipts/", "evidence/")
 ERRORS_S = 45
@@ -309,6 +311,15 @@ class Scenes:
                     self.expect("P119", what, self.proves(self.tenant.fresh(self.random)))
             finally:
                 c.cut(pairs, -1)
+
+    def starved_leader(self):
+        """The leader gets a seventh of a core, which is enough to renew its lease."""
+        c, victim = self.cluster, self.cluster.leader()
+        if process := victim and victim.process:
+            with self.scene("starved-leader", node=victim.name), starved(process.pid):
+                what = f"the starved {victim.name} makes way"
+                self.expect("P142", what, lambda: all(c.leader_of(cell) not in (victim, None) for cell in c.cells))
+                self.expect("P142", "a batch is proved after that", self.proves(self.tenant.fresh(self.random)))
 
     # A slow store.
 
