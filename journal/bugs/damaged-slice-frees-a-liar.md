@@ -69,9 +69,19 @@ The leader asks for 256 KiB at a time, and holds one chunk's slices at once. A w
 
 **Tests.** From `so_is_one_whose_slice_was_destroyed_before_it_lied` to `a_long_slice_is_handed_back_in_pieces` in `late_trials.rs`, and `a_worker_hands_a_slice_back_until_its_run_is_released` on a real gateway.
 
+## A slice that only the audit misses
+
+A run that ended before any doubt arose released its workers at once, and so did each new leader. Its audit then found the slice destroyed, with nobody left to ask. A reading of this page found that.
+
+**Fix.** Workers are released only after the run's audit, or 30 s after its end. An audit, or the replay of an earlier leader's doubt, reports the slices that it lacks. They are recalled, and it is repeated. A new leader gives workers 10 s to come back for that.
+
+**Cost.** After a failed attempt or a cancel, workers keep that run's slices and state for as long as its audit takes. Under a new leader, the receipt of a proved run with a lost slice waits for up to 10 s.
+
+**Tests.** `workers_keep_their_slices_for_the_audit_under_any_leader` and the test after it, in `recalls.rs`.
+
 ## Still open
 
-The liar escapes if no worker hands the slice back. It may be the only one who fetched it, or the others may have left, or been released by a new leader. A run that ends before any doubt arises releases its workers at once.
+The liar escapes if no worker hands the slice back. It may be the only one who fetched it, or the others may have left.
 
 No fix covers that. An answer is false only if it differs from the chunk function's on the bytes with that digest. A liar can answer flawlessly for other values.
 Without the slice, a judge could tell that from the truth only by inverting BLAKE3. Nor may a refusal convict, since an honest worker can lose its disk.

@@ -22,6 +22,6 @@ Our Garage says when every node has lost a block. That is a loss, and is now bel
 
 **Tests.** `api/bad_bucket/unreadable.rs`, and `a_blob_is_unreadable_…` in the lab's `stores/transfers.rs`. The tests that required `Damaged` after errors now require `Unreadable`, and those of the service require the blob's name and then a proof.
 
-## Still open
+## Later
 
-An audit waits for an unreadable pack, and so does its run's receipt. If the job is proved by then, no submission mends that pack, so the operator must delete it. A fault run showed this once, on a single coordinator, before packs had [two copies](witness-has-one-copy.md) there.
+An audit waited for an unreadable pack without end. [It now waits for a day](unreadable-input-stalls-audits.md).

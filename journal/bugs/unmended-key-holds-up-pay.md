@@ -8,7 +8,7 @@ A page of verdicts [waited for that receipt](slow-page-of-verdicts.md), and page
 | option | why not, or why |
 |---|---|
 | Let the leader make the key again | It does not keep the circuit's file. |
-| Fetch the key from a worker's cache | The only holder may be the suspect. |
+| Fetch the key from a worker's cache | The only holder may be the suspect. It usually is not, so [this came later](damaged-key-is-not-recalled.md). |
 | Pay the others now, and the suspects in a second receipt | Markets pay each run once, and would drop it. |
 | Always issue the receipt after a day | If every key of the circuit is damaged, nobody can be cleared. All would lose for good the pay that a later repair gives them. |
 | **After a day, issue it if it pays anybody** | Chosen. A receipt that would pay nobody is tried again each day. |
@@ -23,4 +23,4 @@ A page of verdicts no longer waits for a run that lacks a key. That wait had kep
 **Tests,** in the coordinator's `late_trials.rs`: `later_verdicts_are_archived_though_a_key_is_not_mended`, `its_honest_workers_are_paid_after_a_day_though_the_key_is_not_mended`, and the test after each.
 `a_late_convict_earns_nothing_in_a_run_that_was_proved` required the receipt to wait for a week, which was this bug. It now mends the key within the day, and the second test above covers a later repair.
 
-**Cost.** If the key is mended after more than a day, an honest worker who signed in the damaged chunk loses that run's pay. The day starts again with each new leader.
+**Cost.** If the key is mended after more than a day, an honest worker who signed in the damaged chunk loses that run's pay.

@@ -319,10 +319,6 @@ class History(View):
                     )
                 for statement in (mine or expected)[:1]:
                     record.to_verify.setdefault((statement["digest"], proof["proof"]), line)
-            if over := next(
-                (each for each in seen if each.job and each.job["attempts"] > each.job["barriers"] + 2), None
-            ):
-                self.fail("P42", f"{tenant}/{batch} took {over.job['attempts']} attempts", over)
             if again := next((each for each in seen if each.job and each.job["attempts"] > 1), None):
                 is_true = all(call.get("quality", "good") == "good" for call in record.writes.get((tenant, batch), ()))
                 liars = record.liars[tenant, batch]

@@ -6,8 +6,9 @@ use alloc::vec::Vec;
 
 use foldhash::fast::FixedState;
 use shardproof_accountable::Address;
+use shardproof_circuit::Digest;
 
-use crate::{Key, fleet::Fleet, table::Table, tuning::HOLDERS, worker::short};
+use crate::{Key, Scheduler, fleet::Fleet, table::Table, tuning::HOLDERS, worker::short};
 
 #[derive(Default)]
 pub struct Holders {
@@ -57,6 +58,16 @@ impl Listing {
         listed.retain(|other| *other != worker);
         listed.insert(if is_proven { listed.len() } else { 0 }, worker);
         listed.drain(..listed.len().saturating_sub(HOLDERS));
+    }
+}
+
+impl Scheduler {
+    /// All who say that they have this key: the proven first, and then those who came first. It reads every worker.
+    pub fn holders_of(&self, key: Digest) -> Vec<Address> {
+        let all = self.fleet.workers.iter().filter(|(_, it)| it.keys.contains(&short(key)));
+        let mut all = Vec::from_iter(all.map(|(at, it)| (!it.is_proven(), it.first_seen, *at)));
+        all.sort_unstable();
+        all.into_iter().map(|(.., worker)| worker).collect()
     }
 }
 

@@ -296,6 +296,7 @@ impl Core {
             self.ledger(Ledger::tick);
             self.proving.review_lost_slices(|tenant, batch| self.ledger.gets_no_run(tenant, batch));
             self.ledger.pause(self.proving.pauses());
+            self.proving.review_key_recalls(|key| self.fleet.scheduler.holders_of(key));
             self.proving(Proving::tick);
             self.review_lots();
             self.archive();
@@ -498,6 +499,13 @@ impl Core {
             Order(session, order) => self.actions.push(Action::Order(session, order)),
             LaterOrder(session, order) => self.effects.once_durable(Action::Order(session, order)),
             Admitted(run) => self.ledger.admitted(run),
+            Joined(worker) => self.proving.joined(worker),
+            Left(worker) => self.proving.left(worker),
+            Outlasts(worker, run) => {
+                if !self.proving.withholds_release(worker, run) {
+                    self.fleet.order(worker, shardproof_protocol::Order::Release { run });
+                }
+            }
         }
     }
 

@@ -19,23 +19,30 @@ pub enum Setback {
     /// try would end the same way.
     #[error("{0}")]
     Lost(String),
-    /// The same of the shard or basis with this digest, which registering its circuit again mends.
+    /// The same of the shard or basis of this name, which registering its circuit again mends.
     #[error("{1}")]
-    LostKey(Digest, String),
+    LostKey(KeyName, String),
+    /// An input of a replay keeps giving errors, which proves no loss. It is this key, or else a slice.
+    #[error("{1}")]
+    Unreadable(Option<KeyName>, String),
     /// The code is at fault.
     #[error("{0}")]
     Bug(String),
+}
+
+/// What it takes to ask a worker for a key, and to check its answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct KeyName {
+    /// That of its bytes.
+    pub digest: Digest,
+    /// Its size.
+    pub bytes: u64,
 }
 
 impl Setback {
     /// For stored bytes that cannot be used.
     pub fn lost(error: impl std::fmt::Display) -> Self {
         Self::Lost(format!("{error:#}"))
-    }
-
-    /// For a failed read of the shard or basis with this digest.
-    pub fn of_key(digest: Digest, error: impl StoreFailure) -> Self {
-        if error.is_loss() { Self::LostKey(digest, format!("{error:#}")) } else { error.into() }
     }
 
     /// Inputs are checked as they are read, and replies as they arrive, so the judge has no cause to refuse.
@@ -50,9 +57,10 @@ impl Setback {
                 "the service has lost data that this job needs: {what}; register the circuit \
                  again, and submit the witness again"
             )),
-            Self::Passing(what) | Self::Bug(what) => Cause::Internal.with(format!(
-                "a bug in the service stopped this job ({what}); tell the operator, and retry"
-            )),
+            Self::Passing(what) | Self::Unreadable(_, what) | Self::Bug(what) => Cause::Internal
+                .with(format!(
+                    "a bug in the service stopped this job ({what}); tell the operator, and retry"
+                )),
         }
     }
 }

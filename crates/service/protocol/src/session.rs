@@ -39,12 +39,12 @@ impl Commission {
     pub const MAX_ANSWER_BYTES: usize = 512 << 10;
 }
 
-/// One piece of a slice that the coordinator has lost.
+/// One piece of a slice, or of a key, that the coordinator has lost.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Recall {
     /// The run for which the worker fetched it.
     pub run: Id,
-    /// The digest of the whole slice.
+    /// The digest of the whole slice or key.
     pub slice: Digest,
     /// Where the piece begins.
     pub offset: u64,

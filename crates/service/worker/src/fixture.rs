@@ -124,7 +124,7 @@ impl<L: Logic> Harness<L> {
                 Action::Report(report) => self.reports.push(report),
                 Action::Fetch { item, source } => self.fetches.push_back((item, source)),
                 Action::HandBack(recall) => {
-                    let slice = self.disk.get(&Item::Slice(recall.run, recall.slice));
+                    let slice = Item::recalled(recall).iter().find_map(|it| self.disk.get(it));
                     self.reports.push(Report::Recalled(
                         recall,
                         recall.read(slice.map(std::io::Cursor::new)),

@@ -23,6 +23,11 @@ impl Item {
         if kind.is_key() { Self::Key(digest) } else { Self::Slice(run, digest) }
     }
 
+    /// What a recall may be of.
+    pub fn recalled(Recall { run, slice, .. }: Recall) -> [Self; 2] {
+        [Self::Slice(run, slice), Self::Key(slice)]
+    }
+
     /// That of its bytes.
     pub fn digest(self) -> Digest {
         let (Self::Key(digest) | Self::Slice(_, digest)) = self;

@@ -3,7 +3,7 @@
 //! The first reply of the right shape is taken unchecked. A reply is *doubted*, and replayed at
 //! once, if it is malformed, is a refusal, or differs from another answer to the same request.
 
-use alloc::{collections::BTreeSet, sync::Arc, vec::Vec};
+use alloc::{sync::Arc, vec::Vec};
 
 use bytes::Bytes;
 use shardproof_circuit::Digest;
@@ -185,8 +185,7 @@ impl Run {
     pub fn strike(&mut self, convict: Address) {
         self.set_aside.insert(convict);
         self.convicts.insert(convict);
-        let is_alone = self.is_alone();
-        for seat in self.barrier.iter_mut().filter(|_| !is_alone).flat_map(|open| &mut open.seats) {
+        for seat in self.barrier.iter_mut().flat_map(|open| &mut open.seats) {
             let is_its_word = |it: &Answered| it.computed.is_none() && it.signer() == Some(convict);
             if seat.answered().is_some_and(is_its_word) {
                 (seat.state, self.has_news) = (State::Wanted, true);
@@ -224,10 +223,8 @@ impl Run {
     }
 
     pub(super) fn open(&mut self, combiner: Arc<Combiner>, is_repeat: bool) {
-        let is_alone = self.is_alone();
-        let convicts = if is_alone { &BTreeSet::new() } else { &self.convicts };
         let query = combiner.query().to_bytes();
-        let mut known = self.journal.known(combiner.barrier(), &query, convicts);
+        let mut known = self.journal.known(combiner.barrier(), &query, &self.convicts);
         // What the coordinator computed needs no repeating.
         for answered in known.iter_mut().filter(|_| is_repeat) {
             answered.take_if(|answered| answered.computed.is_none());
@@ -240,7 +237,6 @@ impl Run {
         let seats = (0..).zip(known).map(seat).collect();
         self.barrier = Some(Barrier { combiner, seats, is_repeat, is_spoiled: false });
         self.has_news = true;
-        (0..self.assignment.chunks()).filter(|_| is_alone).for_each(|chunk| self.give_up(chunk));
         self.close_if_answered();
     }
 

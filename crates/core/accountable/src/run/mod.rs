@@ -244,11 +244,6 @@ impl Run {
         &self.set_aside
     }
 
-    /// In the last attempt that the bound allows, the coordinator computes whatever is wanted.
-    fn is_alone(&self) -> bool {
-        self.journal.attempt() as usize > self.assignment.plan.barriers().len() + 1
-    }
-
     fn ask(&mut self, combiner: Arc<Combiner>) {
         (self.blame, self.is_cut_short) = (None, false);
         self.open(combiner, false);
@@ -303,7 +298,6 @@ impl Run {
     fn start_blame(&mut self) {
         let first = 1 + u32::from(self.journal.began_with_early_blame(self.passed.len()));
         let depth = match self.journal.attempt() {
-            attempt if attempt as usize > self.passed.len() => Depth::Last,
             attempt if attempt >= self.max_attempts => Depth::AtLimit,
             attempt if attempt == first => Depth::Frugal,
             attempt if attempt == first + 1 => Depth::FirstThorough,

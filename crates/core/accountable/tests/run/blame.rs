@@ -422,20 +422,23 @@ fn a_key_that_is_convicted_in_another_run_spoils_no_attempt_of_this_one() {
     assert!(bench.rewinds().is_empty(), "known issue: an attempt failed, and cost no new key");
 }
 
-/// Each key has too many chunks to replay, so the first barrier is never settled.
+/// Each key has too many chunks to replay, so the first barrier is not settled.
 #[test]
-#[should_panic(expected = "known issue")]
 fn no_number_of_keys_makes_the_coordinator_compute_a_whole_proof() {
-    let mut bench = Bench::new();
-    let says = |turn: &Turn| if turn.chunk == 0 { Says::Truth } else { Says::Garbage };
-    bench.run(|turn| (turn.attempt as u8, says(turn))).unwrap();
-    let is_less = bench.read.len() < bench.barriers() * CHUNKS as usize;
-    assert!(
-        is_less,
-        "known issue: {} keys caused {} replays",
-        bench.convicts.len(),
-        bench.read.len()
-    );
+    for keys in [10, 20] {
+        let mut bench = Bench::new();
+        let script = |turn: &Turn| match (turn.attempt <= keys, turn.chunk) {
+            (true, 1..) => (turn.attempt as u8, Says::Garbage),
+            (true, 0) => (turn.attempt as u8, Says::Truth),
+            (false, _) => (HONEST, Says::Truth),
+        };
+        bench.run(script).unwrap();
+        let journal = bench.journal();
+        assert!(bench.convicts.len() == bench.rewinds().len() && journal.attempt() == keys + 1);
+        let used = journal.lines(true).iter().filter(|it| it.part == Part::Used).count();
+        let computed = bench.barriers() * CHUNKS as usize - used;
+        assert!(computed <= keys as usize, "only the answer that convicts each key is its own");
+    }
 }
 
 /// The first lie changes the challenges, so the request of the second is never asked again. The

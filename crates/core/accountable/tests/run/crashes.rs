@@ -62,7 +62,8 @@ fn many_lost_lies_of_one_key_cost_one_replay() {
 fn what_blame_has_settled_stays_settled_through_crashes() {
     let rewinds = [usize::MAX, 1, 2, 3].map(|lifetime| {
         let mut bench = Bench { lifetime, ..Bench::new() };
-        bench.run(|turn| (turn.attempt as u8, Says::Garbage)).unwrap();
+        let says = |turn: &Turn| if turn.attempt <= 10 { Says::Garbage } else { Says::Truth };
+        bench.run(|turn| (turn.attempt as u8, says(turn))).unwrap();
         bench.rewinds()
     });
     assert!(rewinds[0].len() > 6 && rewinds.iter().all(|each| *each == rewinds[0]), "{rewinds:?}");

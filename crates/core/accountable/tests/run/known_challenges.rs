@@ -3,7 +3,7 @@
 use shardproof_prover::{Answer, Query};
 use shardproof_verifier::Fr;
 
-use crate::bench::{Bench, CHUNKS, HONEST, Says, Turn, address};
+use crate::bench::{Bench, HONEST, Says, Turn, address};
 
 /// Adds `sign·t(t − 1)(t − r)` to a round. Nothing shows that if the challenge turns out to be `r`.
 fn bend(answer: &mut Answer, r: Fr, sign: i64) {
@@ -42,7 +42,7 @@ fn a_lie_that_hid_in_a_settled_barrier_is_convicted_and_does_not_fail_the_job() 
 
 /// Here it is the findings that are lost, so that the same barrier is asked and spoiled again and again.
 #[test]
-fn however_often_one_barrier_is_wrong_the_last_attempt_that_the_bound_allows_asks_no_worker() {
+fn however_often_one_barrier_is_wrong_the_coordinator_replays_only_the_lie() {
     let mut bench = Bench::new();
     let (barriers, lie) = (bench.barriers(), |turn: &Turn| match (turn.barrier, turn.chunk) {
         (3, 0) => (turn.attempt as u8, Says::Garbage),
@@ -59,8 +59,7 @@ fn however_often_one_barrier_is_wrong_the_last_attempt_that_the_bound_allows_ask
     bench.read.clear();
     bench.run(lie).unwrap();
     assert_eq!(bench.journal().attempt() as usize, barriers + 2);
-    assert!(bench.asked.iter().all(|&(attempt, ..)| attempt as usize == barriers + 1));
-    assert_eq!(bench.read.len(), 1 + barriers * CHUNKS as usize - 4, "all but what replay showed");
+    assert_eq!(bench.read, [0]);
 }
 
 /// The accomplice has too many chunks to replay. Its lies cancel in pairs, and each repair would

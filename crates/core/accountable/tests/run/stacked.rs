@@ -75,7 +75,7 @@ fn false_selectors_behind_false_openings_do_not_break_the_bound_on_attempts() {
 }
 
 #[test]
-fn false_openings_alone_cost_the_last_attempt_only_the_openings() {
+fn each_attempt_that_false_openings_spoil_costs_a_key() {
     for log_lanes in [0, 1] {
         let cut = Fixture::generated_stack(Kind::Random, 22, 8, 3, 3).with_lanes(1, log_lanes);
         let mut bench = Bench::of(cut.clone(), cut.plan(Schedule(vec![1])));
@@ -87,9 +87,9 @@ fn false_openings_alone_cost_the_last_attempt_only_the_openings() {
             };
             Some((worker, truth(&cut, chunk, &request.query).to_bytes().into()))
         });
-        assert_eq!((end, bench.journal().attempt() as usize), (Ok(()), last + 3));
+        assert_eq!((end, bench.rewinds().len()), (Ok(()), bench.convicts.len()));
         assert_eq!(bench.rewinds().last(), Some(&last), "{:?}", bench.rewinds());
-        assert!(bench.convicts.len() == last + 2 && !bench.convicts.contains(&address(HONEST)));
+        assert!(!bench.convicts.contains(&address(HONEST)));
     }
 }
 

@@ -41,6 +41,12 @@ pub enum Event {
     LaterOrder(SessionId, Order),
     /// The run has left the queue.
     Admitted(Id),
+    /// The worker's session has begun.
+    Joined(Address),
+    /// Its session has ended.
+    Left(Address),
+    /// The worker has joined with a part in a run that is over.
+    Outlasts(Address, Id),
 }
 
 /// The workers of one term.
@@ -109,7 +115,8 @@ impl Fleet {
         self.sessions_so_far += 1;
         let session = SessionId { worker, number: self.sessions_so_far };
         self.sessions.insert(worker, session);
-        over.into_iter().for_each(|run| self.order(worker, Order::Release { run }));
+        self.events.push_back(Event::Joined(worker));
+        self.events.extend(over.into_iter().map(|run| Event::Outlasts(worker, run)));
         Ok(session)
     }
 
@@ -118,6 +125,7 @@ impl Fleet {
         if self.sessions.get(&session.worker) == Some(&session) {
             self.sessions.remove(&session.worker);
             self.scheduler.leave(session.worker);
+            self.events.push_back(Event::Left(session.worker));
             self.timelines.close_all(session.worker, self.now);
         }
     }

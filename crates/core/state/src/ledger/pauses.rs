@@ -8,9 +8,13 @@ use shardproof_protocol::api::{ApiError, ErrorCode};
 use super::Ledger;
 use crate::{keys, records::Statement};
 
-/// What the runs of a paused circuit wait for.
+/// What the runs of a circuit wait for.
 #[derive(Default)]
 pub struct Pause {
+    /// Whether so many wait that it is paused.
+    pub refuses_jobs: bool,
+    /// Whether some workers may not work for it until its keys are mended.
+    pub bars_workers: bool,
     /// One of its damaged keys.
     pub key: Option<Digest>,
     /// The batch and the statement of each run that waits for its witness.
@@ -37,12 +41,20 @@ impl Ledger {
         self.is_final(tenant, batch) || self.is_held_back(tenant)
     }
 
+    fn pause_of(&self, tenant: &str, circuit: Digest) -> Option<&Pause> {
+        self.pauses.get(&(tenant.into(), self.cut(tenant, circuit)?.key))
+    }
+
+    /// The damaged key for which this circuit's jobs may lack workers.
+    pub(super) fn barring_key(&self, tenant: &str, circuit: Digest) -> Option<String> {
+        self.pause_of(tenant, circuit).filter(|it| it.bars_workers)?.key.map(keys::key)
+    }
+
     /// A witness that a run waits for is let in, since that is what ends the pause.
     pub(super) fn check_pause(&self, tenant: &str, statement: Statement) -> Result<(), ApiError> {
         let Statement { circuit, digest, .. } = statement;
-        let pause =
-            self.cut(tenant, circuit).and_then(|it| self.pauses.get(&(tenant.into(), it.key)));
-        let Some(Pause { key, witnesses }) = pause else { return Ok(()) };
+        let pause = self.pause_of(tenant, circuit).filter(|it| it.refuses_jobs);
+        let Some(Pause { key, witnesses, .. }) = pause else { return Ok(()) };
         let why = match key {
             _ if witnesses.iter().any(|(_, awaited)| *awaited == digest) => return Ok(()),
             Some(key) => {

@@ -85,6 +85,7 @@ impl Ledger {
         }
         status.expected_at =
             self.expected_ends.get(&run).map(|end| self.now.max(*end) / MILLISECOND);
+        status.unreadable = job.statement.and_then(|it| self.barring_key(tenant, it.circuit));
         if self.short_of_workers {
             (status.waiting, status.expected_at) = (Some(Waiting::Workers), None);
         }

@@ -110,6 +110,15 @@ impl Proving {
         }
     }
 
+    /// Whether the run has ended, and its audit has yet to read its slices.
+    pub(super) fn awaits_audit(&self, run: Id) -> bool {
+        let Audits { cleared, unsolved, .. } = &self.audits;
+        self.journals.contains_key(&run)
+            && !(self.is_live(run) || cleared.contains_key(&run) || unsolved.contains(&run))
+            && !self.slice_waits.contains_key(&run)
+            && self.needs_audit(run)
+    }
+
     /// Whether the run's receipt must wait for an audit.
     pub(super) fn audit_first(&mut self, run: Id) -> bool {
         let must_wait = self.audits.unsolved.contains(&run)
@@ -136,6 +145,7 @@ impl Proving {
             allowance: ((TIME_TO_REFILL - spent) / price(&journal)) as usize,
             is_paid: self.audits.unsolved.contains(&run),
             is_explained: self.audits.explained.contains(&run),
+            is_overdue: false,
             stand_in: self.stand_in(run).map(|it| (it, self.journals[&it].record.inputs.clone())),
             seed: self.rng.random(),
             journal,
@@ -144,13 +154,17 @@ impl Proving {
     }
 
     pub(super) fn audited(&mut self, audit: &Audit, audited: Audited) {
-        let Audited { convictions, clearance, samples, lacks } = audited;
+        let Audited { convictions, clearance, samples, lacks, lost } = audited;
         let &Audit { run, ref journal, ref stand_in, .. } = audit;
         let spent = self.audits.spent(journal, self.now) + samples as Time * price(journal);
         let refilled_at = self.now + spent.min(TIME_TO_REFILL);
         self.audits.refilled_at.insert(journal.record.tenant.clone(), refilled_at);
         self.audits.end(audit);
         self.convict(convictions);
+        let is_lacked = lacks.is_some() && stand_in.is_none() && !audit.is_paid;
+        if is_lacked && self.recall_slices(run, lost) {
+            return self.audits.enqueue(run);
+        }
         match lacks {
             Some(Lack::Key(key)) => {
                 self.await_key(run, key, &clearance.untried);

@@ -1,6 +1,6 @@
 //! Evidence holds the chunk's keys, so nobody can be convicted or cleared in a chunk until they are mended.
 //!
-//! The task that lacks a key is tried again for as long as that takes, and the run's journal and
+//! If no worker [hands it back](super::key_recalls), the task that lacks a key is tried again for as long as that takes, and the run's journal and
 //! witness stay. A key may never be mended, so a circuit with too many such runs is paused.
 //!
 //! The run's receipt waits for a day. The run is then *overdue*: its receipt pays all whom no open
@@ -14,12 +14,12 @@ use shardproof_circuit::Digest;
 use shardproof_protocol::{Address, Id, api::Receipt};
 
 use super::{
-    Event, Proving,
+    Event, Proving, TASK_RETRY_DELAY,
     tasks::{Task, Work},
 };
 use crate::{
     ledger::Pauses,
-    setback::Setback,
+    setback::{KeyName, Setback},
     time::{SECOND, Time},
 };
 
@@ -63,12 +63,18 @@ fn doubted(work: &Work) -> Vec<Address> {
 impl Proving {
     pub(super) fn lacks_key(&mut self, task: Task, key: Digest, error: Setback) {
         let may_convict = !matches!(&task.work, Work::Compute(it) if !it.computation.may_convict());
+        let is_awaited =
+            matches!(&task.work, Work::Compute(it) if !it.computation.is_only_for_evidence());
+        // Errors prove no loss, so they fail no job.
+        if matches!(error, Setback::Unreadable(..)) && is_awaited && self.is_asking(task.run) {
+            tracing::warn!(run = %task.run, "a task will be tried again: {error}");
+            return self.stall(task, TASK_RETRY_DELAY);
+        }
         let suspect = self.take_suspect(&task);
         let barred = if may_convict { self.relapsed(&task, suspect) } else { Vec::new() };
         if barred.is_empty() {
             self.fail_unless_spared(&task, error);
-        } else if matches!(&task.work, Work::Compute(it) if !it.computation.is_only_for_evidence())
-        {
+        } else if is_awaited {
             tracing::error!(run = %task.run, ?barred, "benched workers have spoiled it: {error}");
             self.emit(Event::Stuck(task.run));
         }
@@ -106,7 +112,7 @@ impl Proving {
 
     /// An audit lacks the key for the trials of these workers. If that is one worker, it is benched,
     /// as the leader whose blame first lacked the key had benched it.
-    pub(super) fn await_key(&mut self, run: Id, key: Digest, untried: &BTreeSet<Address>) {
+    pub(super) fn await_key(&mut self, run: Id, key: KeyName, untried: &BTreeSet<Address>) {
         let task = self.task(run, Work::AwaitKey(key));
         self.tasks
             .insert(task.number, (run, untried.first().copied().filter(|_| untried.len() == 1)));
@@ -172,12 +178,12 @@ impl Proving {
 
     /// A registration has stored this cut's keys, so the tasks that wait for them need no delay.
     pub(crate) fn keys_stored(&mut self, cut: Digest) {
-        for (at, task, _) in &mut self.stalled {
-            if self.key_waits.get(&task.number).is_some_and(|wait| wait.cut == cut) {
-                *at = self.now;
-            }
-        }
-        self.stalled.make_contiguous().sort_by_key(|(at, ..)| *at);
+        let own = self.key_waits.iter().filter(|(_, wait)| wait.cut == cut);
+        self.wake(&own.map(|(&task, _)| task).collect());
+    }
+
+    pub(super) fn tasks_without(&self, key: Digest) -> impl Iterator<Item = u64> {
+        self.key_waits.iter().filter(move |(_, wait)| wait.key == key).map(|(&task, _)| task)
     }
 
     /// The one worker whom the task would convict. From now on it waits on the bench instead.
@@ -233,25 +239,26 @@ impl Proving {
         self.key_waits.values().map(|wait| wait.upload).collect()
     }
 
-    /// The circuits that must take no new job. Nothing else bounds what waits for their damaged
-    /// keys and witnesses without forgetting a lie.
+    /// What each circuit's runs wait for. Nothing but refusing new jobs bounds their number without
+    /// forgetting a lie.
     pub(crate) fn pauses(&self) -> Pauses {
         let (mut pauses, mut runs) = (Pauses::new(), BTreeSet::new());
-        for KeyWait { key, run, tenant, cut, .. } in self.key_waits.values() {
-            if runs.insert((tenant, *run)) {
-                pauses.entry((tenant.clone(), *cut)).or_default().key = Some(*key);
-            }
+        for KeyWait { key, run, tenant, cut, barred, .. } in self.key_waits.values() {
+            runs.insert((tenant, *run));
+            let pause = pauses.entry((tenant.clone(), *cut)).or_default();
+            (pause.key, pause.bars_workers) =
+                (Some(*key), pause.bars_workers || !barred.is_empty());
         }
         for (run, record) in self.trials_without_slices() {
             runs.insert((&record.tenant, run));
             let pause = pauses.entry((record.tenant.clone(), record.inputs.cut)).or_default();
             pause.witnesses.insert((record.batch, record.statement));
         }
-        pauses.retain(|(tenant, _), _| {
-            runs.iter().filter(|it| it.0 == tenant).count() >= MOST_WAITING
+        for ((tenant, _), pause) in &mut pauses {
+            pause.refuses_jobs = runs.iter().filter(|it| it.0 == tenant).count() >= MOST_WAITING
                 || self.key_waits.values().filter(|it| it.tenant == *tenant).count()
-                    >= MOST_REPLAYS_WAITING
-        });
+                    >= MOST_REPLAYS_WAITING;
+        }
         pauses
     }
 }

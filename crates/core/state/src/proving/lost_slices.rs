@@ -43,6 +43,15 @@ impl Proving {
         wait.is_resumed = false;
     }
 
+    /// Workers have handed back slices that the run's audit may have lacked.
+    pub(super) fn repeat_audit(&mut self, run: Id) {
+        let waits = self.slice_waits.get(&run).is_some_and(|wait| !wait.is_resumed);
+        if waits && !self.audits.cleared.contains_key(&run) {
+            self.slice_waits.remove(&run);
+            self.audits.enqueue(run);
+        }
+    }
+
     /// Each run, with how much of its time has passed.
     pub(super) fn waits_for_slices(&self) -> impl Iterator<Item = (Id, Time)> {
         let waited =

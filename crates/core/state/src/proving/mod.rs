@@ -7,11 +7,14 @@ mod acceptance;
 mod audits;
 mod damaged_keys;
 mod doubts;
+mod key_recalls;
 mod lost_slices;
 mod lots;
 mod patience;
+mod pieces;
 mod places;
 mod receipts;
+mod rolls;
 mod runs;
 mod spares;
 pub mod tasks;
@@ -38,8 +41,8 @@ pub use self::{
     verdicts::Conviction,
 };
 use self::{
-    audits::Audits, damaged_keys::KeyWait, doubts::Doubt, lost_slices::SliceWait, receipts::Feed,
-    runs::Live, spares::Spares,
+    audits::Audits, damaged_keys::KeyWait, doubts::Doubt, key_recalls::KeyRecalls,
+    lost_slices::SliceWait, receipts::Feed, runs::Live, spares::Spares,
 };
 use crate::{
     instruments::Instruments,
@@ -60,8 +63,8 @@ const AFTER_A_PANIC: Time = 60 * SECOND;
 /// How runs are proved.
 #[derive(Clone, Debug)]
 pub struct Rules {
-    /// A job fails after this many failed proofs. Liars cannot cause more than one for each
-    /// barrier, and one besides, and each costs them a key.
+    /// A job fails after this many failed proofs. Each costs the liars a key. With the default, the
+    /// rests between attempts outlast any deadline first.
     pub max_attempts: u32,
     /// How many rounds of the sum-check a message carries.
     pub grouping: Grouping,
@@ -76,7 +79,7 @@ pub struct Rules {
 impl Default for Rules {
     fn default() -> Self {
         Self {
-            max_attempts: 40,
+            max_attempts: 128,
             grouping: Grouping::Several,
             starts_early: true,
             wait_for_witness: 24 * 3600 * SECOND,
@@ -150,6 +153,11 @@ pub struct Proving {
     audits: Audits,
     /// By the task that waits.
     key_waits: BTreeMap<u64, KeyWait>,
+    key_recalls: KeyRecalls,
+    /// The workers who have sessions.
+    connected: BTreeSet<Address>,
+    /// For each ended run with a slice that only gives errors, when its receipt does without that.
+    unread_until: BTreeMap<Id, Time>,
     /// How long each run's receipt had waited for damaged data, as it is on record.
     waited: BTreeMap<Id, Time>,
     /// The runs whose receipts no longer wait for those tasks.
@@ -215,6 +223,9 @@ impl Proving {
             tasks: BTreeMap::new(),
             tasks_so_far: 0,
             key_waits: BTreeMap::new(),
+            key_recalls: KeyRecalls::default(),
+            connected: BTreeSet::new(),
+            unread_until: BTreeMap::new(),
             waited,
             overdue: BTreeSet::new(),
             slice_waits: BTreeMap::new(),
@@ -225,6 +236,7 @@ impl Proving {
             stalled: VecDeque::new(),
         };
         doubts.into_iter().for_each(|(key, doubt)| proving.take_over_doubt(key, doubt));
+        proving.await_holders();
         proving.start_later();
         proving
     }
@@ -259,6 +271,13 @@ impl Proving {
     /// Takes the result of a task. One that could not reach the blob store is tried again.
     pub fn finished(&mut self, task: Task, result: Result<Done, Setback>) {
         let (id, _handling) = (task.run, Handling(task.run));
+        if let Work::KeepKey(key, _) = task.work {
+            if let Err(error) = result {
+                tracing::error!(%key, "a key that was handed back cannot be stored: {error}");
+            }
+            self.key_kept(key);
+            return self.retire(task.number);
+        }
         match (result, &task.work) {
             (Ok(Done::Computed(outcome)), _) => return self.computed(task, *outcome),
             (Ok(Done::Filed(convictions)), _) => return self.filed(task, convictions),
@@ -296,7 +315,13 @@ impl Proving {
                 tracing::warn!(run = %id, "a chunk cannot be replayed early: {error}");
                 self.with_run(id, accountable::Run::adjourn);
             }
-            (Err(error @ Setback::LostKey(key, _)), _) => return self.lacks_key(task, key, error),
+            (Err(error @ (Setback::LostKey(key, _) | Setback::Unreadable(Some(key), _))), _) => {
+                return match self.recall_key(&task, key) {
+                    true => self.stall(task, key_recalls::BETWEEN_TRIES),
+                    false => self.lacks_key(task, key.digest, error),
+                };
+            }
+            (Err(Setback::Unreadable(None, what)), _) => return self.cannot_read(task, what),
             // Without its audit the receipt would pay a liar, or leave honest workers unpaid.
             (Err(error), Work::Audit(audit)) => {
                 tracing::error!(run = %id, "its audit will be tried again: {error}");
@@ -351,10 +376,20 @@ impl Proving {
         self.stalled.insert(self.stalled.partition_point(|it| it.0 <= at), (at, task, is_later));
     }
 
+    /// These tasks, if they wait to be tried again, need wait no longer.
+    fn wake(&mut self, tasks: &BTreeSet<u64>) {
+        if !tasks.is_empty() {
+            let woken = self.stalled.iter_mut().filter(|(_, it, _)| tasks.contains(&it.number));
+            woken.for_each(|(at, ..)| *at = self.now);
+            self.stalled.make_contiguous().sort_by_key(|(at, ..)| *at);
+        }
+    }
+
     /// To be called several times a second.
     pub fn tick(&mut self) {
         self.start_audit();
         self.release_suspects();
+        self.review_rolls();
         self.review_spares();
         self.record_waits();
         while let Some((_, task, is_later)) = self.stalled.pop_front_if(|it| it.0 <= self.now) {
@@ -407,6 +442,11 @@ impl Proving {
 
     fn is_live(&self, run: Id) -> bool {
         self.journals.get(&run).is_some_and(|journal| journal.record.proved.is_none())
+    }
+
+    /// Whether the workers' part in the run goes on. It may not be acknowledged yet.
+    fn is_asking(&self, run: Id) -> bool {
+        self.runs.get(&run).is_some_and(|live| !live.is_over)
     }
 
     fn has_tasks(&self, run: Id) -> bool {

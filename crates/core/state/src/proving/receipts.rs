@@ -212,6 +212,7 @@ impl Proving {
         self.audits.explained.remove(&run);
         self.feed.in_memory.remove(&run);
         self.slice_waits.remove(&run);
+        self.unread_until.remove(&run);
         writes.push(Write::Delete(key::run(run)));
         writes.extend(self.waited.remove(&run).map(|_| Write::Delete(key::waited(run))));
         writes.extend(self.drop_sliceless_doubts(run));

@@ -16,6 +16,7 @@ use shardproof_writes::Write;
 use super::{
     Acceptance, Event, Move, Proving,
     places::Places,
+    rolls::Roll,
     tasks::{Compute, Load, Task, Work},
 };
 use crate::{
@@ -49,6 +50,8 @@ pub struct Live {
     pub places: Places,
     /// The chunks whose slices this leader has copied.
     pub spares: BTreeSet<u32>,
+    /// Whom it asks, once liars have spoiled it twice.
+    pub roll: Option<Roll>,
     workload: Workload,
     slice_bytes: Vec<u64>,
     /// Whether workers may have answered its open barrier for an earlier leader.
@@ -178,7 +181,7 @@ impl Proving {
 
     /// What a run wants of the workers, unless their part in it is over.
     pub fn demand(&self, id: Id) -> Option<Demand<'_>> {
-        let Live { run, workload, slice_bytes, is_resumed, places, .. } =
+        let Live { run, workload, slice_bytes, is_resumed, places, roll, .. } =
             self.runs.get(&id).filter(|live| !live.is_over)?;
         Some(Demand {
             workload,
@@ -187,7 +190,7 @@ impl Proving {
             is_resumed: *is_resumed,
             is_inherited: self.inherited.contains(&id),
             attempt: run.journal().attempt(),
-            question: run.question(),
+            question: run.question().filter(|_| roll.iter().all(|it| it.rests_until.is_none())),
             set_aside: run.set_aside(),
             benched: self.benched.get(&places.spec.cut),
         })
@@ -215,7 +218,12 @@ impl Proving {
         Answered { run, barrier, chunk, rivals }: Answered,
         reply: Reply,
     ) -> bool {
-        self.with_run(run, |run| run.replied(barrier, chunk, reply, rivals)).unwrap_or(false)
+        let was_wanted = self.with_run(run, |run| run.replied(barrier, chunk, reply, rivals));
+        let roll = self.runs.get_mut(&run).and_then(|live| live.roll.as_mut());
+        roll.filter(|_| was_wanted == Some(true))
+            .into_iter()
+            .for_each(|it| it.waits_since = self.now);
+        was_wanted.unwrap_or(false)
     }
 
     /// The workers cannot answer this chunk's request.
@@ -291,6 +299,7 @@ impl Proving {
             run,
             places,
             spares: BTreeSet::new(),
+            roll: None,
             workload,
             is_resumed: false,
             unsaved: 0,
@@ -314,7 +323,8 @@ impl Proving {
         repeat.into_iter().flat_map(|it| it.wanted).for_each(|want| live.run.give_up(want.chunk));
         self.news.extend(live.run.take_news().then_some(id));
         let has_failed = live.run.is_blaming();
-        if !replace(&mut live.has_failed, has_failed) && has_failed {
+        let has_just_failed = !replace(&mut live.has_failed, has_failed) && has_failed;
+        if has_just_failed {
             let job = &live.workload.job;
             tracing::warn!(tenant = job.tenant, batch = job.batch, run = %id, "the proof failed; looking for the cause");
             self.failed_attempts += 1;
@@ -326,6 +336,9 @@ impl Proving {
                     (None, live.longest_blame.max(self.now - since));
             }
             _ => {}
+        }
+        if has_just_failed {
+            self.close_roll(id);
         }
         while let Some(Live { run, places, is_over, .. }) = self.runs.get_mut(&id)
             && let Some(output) = run.next_output()

@@ -2,18 +2,20 @@
 //! is put off, its slices get a *spare* copy at once.
 //!
 //! If they are lost by then, they are *recalled* from the run's workers once the run is over, before
-//! those are told to forget it. The signed requests name them by digest, so no worker is trusted.
+//! those are told to forget it. So they are told only after the run's audit, by any leader.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use shardproof_circuit::Digest;
+use shardproof_accountable::Request;
 use shardproof_protocol::{Address, Id, Recall};
 use shardproof_prover::InputKind;
 
 use super::{
     Event, Proving,
+    pieces::Pieces,
     runs::Live,
+    slice_source,
     tasks::{Slices, Task, Work},
 };
 use crate::{
@@ -28,6 +30,10 @@ const PATIENCE: Time = 5 * SECOND;
 /// A write is tried again for so long after its run has ended, or a full bucket would keep the run's
 /// witness for good.
 const WRITING: Time = 30 * SECOND;
+/// Workers keep a run's slices for at most so long, for an audit that has yet to miss any.
+const HOLDING: Time = 30 * SECOND;
+/// A new leader gives an earlier one's workers so long to come back with slices.
+const RETURNING: Time = 10 * SECOND;
 
 #[derive(Default)]
 pub struct Spares {
@@ -36,7 +42,7 @@ pub struct Spares {
     transfers: BTreeMap<String, Transfer>,
 }
 
-/// A run with a spare that is not stored yet.
+/// A run with a spare that is not stored yet, or with an audit that may find slices lost.
 #[derive(Default)]
 struct Wanted {
     /// The tasks that are storing some.
@@ -49,6 +55,11 @@ struct Wanted {
     /// Who answered for which chunk. They are asked first.
     signers: Vec<(u32, Address)>,
     starts_at: Option<Time>,
+    /// The chunks that have been among the lost. None is recalled twice.
+    sought: BTreeSet<u32>,
+    has_recalled_any: bool,
+    /// If it ended under an earlier leader: until when more holders may join.
+    returning_until: Time,
 }
 
 /// One chunk's slices, on their way from one worker.
@@ -58,33 +69,21 @@ struct Transfer {
     slices: Slices,
     /// The last is the sender.
     asked: Vec<Address>,
-    bytes: Vec<u8>,
-    /// How many slices are whole, and where the next begins.
-    whole: (usize, usize),
+    pieces: Pieces,
     due: Time,
 }
 
+impl Wanted {
+    /// Returns whether any of them is new.
+    fn lose(&mut self, mut lost: Vec<Slices>) -> bool {
+        lost.retain(|it| self.sought.insert(it.chunk));
+        let has_new = !lost.is_empty();
+        self.lost.extend(lost.into_iter().map(|slices| (slices, Vec::new())));
+        has_new
+    }
+}
+
 impl Transfer {
-    /// The next piece and its length, unless all have come.
-    fn next(&self) -> Option<(Recall, u64)> {
-        let (_, slice) = self.slices.sources.get(self.whole.0)?;
-        let offset = (self.bytes.len() - self.whole.1) as u64;
-        let length = (slice.bytes - offset).min(Recall::PIECE_BYTES as u64);
-        Some((Recall { run: self.run, slice: slice.digest, offset }, length))
-    }
-
-    /// Returns false if it completes a slice with another digest.
-    fn add(&mut self, piece: &[u8]) -> bool {
-        self.bytes.extend(piece);
-        let ((_, slice), so_far) =
-            (&self.slices.sources[self.whole.0], &self.bytes[self.whole.1..]);
-        if (so_far.len() as u64) < slice.bytes {
-            return true;
-        }
-        self.whole = (self.whole.0 + 1, self.bytes.len());
-        Digest::of(so_far) == slice.digest
-    }
-
     fn sender(&self) -> Address {
         *self.asked.last().expect("it was asked")
     }
@@ -114,14 +113,37 @@ impl Proving {
             let own = it.computation.reads().map(|it| it.chunk);
             self.make_spares(task.run, live.run.suspects().into_iter().chain(own));
             self.spares.wanted.entry(task.run).or_default().has_lost_any = true;
+        } else if let Work::Judge(doubt) = &task.work
+            && let Ok(request) = Request::from_bytes(&doubt.request)
+        {
+            let sources = doubt.slices.iter().map(|&it| slice_source(doubt.upload, it)).collect();
+            self.recall_slices(task.run, vec![Slices { chunk: request.place.chunk, sources }]);
+        }
+    }
+
+    /// An ended run has turned out to lack these. Returns whether its audit must wait for them. That
+    /// of an unproved run waits for its tenant anyway, and is repeated if any comes.
+    pub(super) fn recall_slices(&mut self, run: Id, lost: Vec<Slices>) -> bool {
+        let is_proved = self.is_proved(run);
+        let Some(wanted) = self.spares.wanted.get_mut(&run) else { return false };
+        let must_wait = wanted.lose(lost) && (is_proved || !wanted.holders.is_empty());
+        wanted.has_lost_any |= must_wait;
+        must_wait
+    }
+
+    /// To be called as a term begins. Workers may still have the slices of runs that have ended.
+    pub(super) fn await_holders(&mut self) {
+        let is_open =
+            |&run: &Id| self.awaits_audit(run) || !self.is_live(run) && self.has_doubts(run);
+        for run in Vec::from_iter(self.journals.keys().copied().filter(is_open)) {
+            self.spares.wanted.entry(run).or_default().returning_until = self.now + RETURNING;
         }
     }
 
     pub(super) fn spares_made(&mut self, run: Id, lost: Vec<Slices>) {
         let wanted = self.spares.wanted.get_mut(&run).expect("it waits for its tasks");
         wanted.copying -= 1;
-        wanted.has_lost_any |= !lost.is_empty();
-        wanted.lost.extend(lost.into_iter().map(|slices| (slices, Vec::new())));
+        wanted.has_lost_any |= wanted.lose(lost);
     }
 
     /// Whether a spare of this run is still worth writing again.
@@ -146,20 +168,27 @@ impl Proving {
 
     /// Whether the worker must keep this run's slices for now. [`Event::Release`] then follows.
     pub(crate) fn withholds_release(&mut self, worker: Address, run: Id) -> bool {
-        let wanted = self.spares.wanted.get_mut(&run);
-        let wanted = wanted.filter(|it| it.copying > 0 || it.has_lost_any);
-        wanted.map(|it| it.holders.push(worker)).is_some()
+        let awaits_audit = self.awaits_audit(run) && !self.lacks_a_key(run);
+        if awaits_audit {
+            self.spares.wanted.entry(run).or_default();
+        }
+        let wanted = self.spares.wanted.get_mut(&run).filter(|it| {
+            awaits_audit || it.copying > 0 || it.has_lost_any || self.now < it.returning_until
+        });
+        let hold =
+            |it: &mut Wanted| it.holders.extend((!it.holders.contains(&worker)).then_some(worker));
+        wanted.map(hold).is_some()
     }
 
     /// Takes a worker's answer to a recall.
     pub(crate) fn recalled(&mut self, worker: Address, recall: Recall, piece: Bytes) {
+        self.key_recalled(worker, recall, &piece);
         let is_awaited = |_: &String, it: &mut Transfer| {
-            it.sender() == worker && it.next().is_some_and(|next| next.0 == recall)
+            it.sender() == worker && it.pieces.next() == Some(recall)
         };
         let awaited = self.spares.transfers.extract_if(.., is_awaited).next();
         let Some((_, mut transfer)) = awaited else { return };
-        let fits = transfer.next().is_some_and(|next| next.1 == piece.len() as u64);
-        match fits && transfer.add(&piece) {
+        match transfer.pieces.add(&piece) {
             true => self.go_on(transfer),
             false if piece.is_empty() => self.try_another(transfer),
             false => self.give_up_on_sender(transfer),
@@ -168,16 +197,17 @@ impl Proving {
     }
 
     fn go_on(&mut self, transfer: Transfer) {
-        match transfer.next() {
-            Some((recall, _)) => {
+        match transfer.pieces.next() {
+            Some(recall) => {
                 self.emit(Event::Recall(transfer.sender(), recall));
                 let transfer = Transfer { due: self.now + PATIENCE, ..transfer };
                 self.spares.transfers.insert(transfer.tenant.clone(), transfer);
             }
             None => {
-                let Transfer { run, slices: Slices { chunk, sources }, bytes, .. } = transfer;
+                let Transfer { run, slices: Slices { chunk, sources }, pieces, .. } = transfer;
                 tracing::warn!(%run, chunk, "a worker has handed back the chunk's lost slices");
-                self.store_spares(run, Work::KeepSpare(keys::spare(&sources), bytes.into()));
+                self.store_spares(run, Work::KeepSpare(keys::spare(&sources), pieces.into_bytes()));
+                self.spares.wanted.entry(run).or_default().has_recalled_any = true;
             }
         }
     }
@@ -189,6 +219,17 @@ impl Proving {
 
     fn try_another(&mut self, Transfer { run, slices, asked, .. }: Transfer) {
         self.spares.wanted.entry(run).or_default().lost.push((slices, asked));
+    }
+
+    fn is_proved(&self, run: Id) -> bool {
+        self.journals.get(&run).is_some_and(|it| it.record.is_proved())
+    }
+
+    /// It is about to be dismissed, and should keep no witness.
+    pub(super) fn release_convict(&mut self, convict: Address) {
+        for run in Vec::from_iter(self.spares.wanted.keys().copied()) {
+            self.release_holders(run, |it| it == convict);
+        }
     }
 
     fn release_holders(&mut self, run: Id, is_released: impl Fn(Address) -> bool) {
@@ -219,36 +260,63 @@ impl Proving {
     /// Slices for which nobody is left to ask are given up.
     fn start_transfer(&mut self, run: Id) {
         let Spares { wanted, transfers } = &mut self.spares;
-        let Wanted { lost, holders, signers, .. } = wanted.entry(run).or_default();
+        let Wanted { lost, holders, signers, returning_until, .. } = wanted.entry(run).or_default();
         // Nothing would keep the folder of a run that was never acknowledged.
         let Some(tenant) = self.journals.get(&run).map(|it| it.record.tenant.clone()) else {
             return lost.clear();
         };
-        while !transfers.contains_key(&tenant)
-            && let Some((slices, mut asked)) = lost.pop()
-        {
+        let next_holder = |(slices, asked): &(Slices, Vec<Address>)| {
             let likely = signers.iter().filter(|it| it.0 == slices.chunk).map(|it| &it.1);
             let mut all = likely.filter(|it| holders.contains(it)).chain(&*holders);
-            if let Some(&worker) = all.find(|it| !asked.contains(it)) {
-                asked.push(worker);
-                let (bytes, whole, due) = Default::default();
-                return self.go_on(Transfer { tenant, run, slices, asked, bytes, whole, due });
-            }
+            all.find(|it| !asked.contains(it)).copied()
+        };
+        if transfers.contains_key(&tenant) {
+            return;
+        }
+        lost.retain(|it| self.now < *returning_until || next_holder(it).is_some());
+        let next = lost.iter().enumerate().rev().find_map(|(at, it)| Some((at, next_holder(it)?)));
+        if let Some((at, worker)) = next {
+            let (slices, mut asked) = lost.remove(at);
+            asked.push(worker);
+            let inputs = slices.sources.iter().map(|(_, it)| (it.digest, it.bytes));
+            let pieces = Pieces::new(run, inputs);
+            self.go_on(Transfer { tenant, run, slices, asked, pieces, due: 0 });
         }
     }
 
     fn finish_spares(&mut self, run: Id) {
-        let Wanted { copying, ref lost, has_lost_any, .. } = self.spares.wanted[&run];
+        let Wanted { copying, ref lost, has_lost_any, starts_at, returning_until, .. } =
+            self.spares.wanted[&run];
         let is_coming = self.spares.transfers.values().any(|it| it.run == run);
         // Its blame's other trials may be about to find their slices lost too.
         let may_lose_more = has_lost_any && self.runs.contains_key(&run) && !self.lacks_a_key(run);
-        if copying > 0 || !lost.is_empty() || is_coming || may_lose_more {
+        let holders = &self.spares.wanted[&run].holders;
+        let may_come = |(_, asked): &(_, Vec<_>)| {
+            self.is_proved(run) || holders.iter().any(|it| !asked.contains(it))
+        };
+        if copying > 0 || lost.iter().any(may_come) || is_coming || may_lose_more {
             return;
         }
-        self.release_holders(run, |_| true);
+        let is_recent = starts_at.is_some_and(|at| self.now < at + HOLDING);
+        let may_miss_some = is_recent && self.awaits_audit(run) && !self.lacks_a_key(run)
+            || self.now < returning_until && (self.has_doubts(run) || !lost.is_empty());
+        if !may_miss_some {
+            self.release_holders(run, |_| true);
+        }
         // A replay that began before its spare was stored may still fail.
-        if !self.awaits_work(run) {
+        if self.awaits_work(run) {
+            return;
+        }
+        let wanted = self.spares.wanted.get_mut(&run).expect("it was just read");
+        let has_recalled_any = std::mem::take(&mut wanted.has_recalled_any);
+        wanted.has_lost_any = false;
+        if has_recalled_any {
+            self.repeat_audit(run);
+        }
+        if !may_miss_some {
             self.spares.wanted.remove(&run);
+        }
+        if has_lost_any || has_recalled_any || !may_miss_some {
             self.retry_sliceless_doubts(run);
             self.start_what_waits();
         }

@@ -20,6 +20,7 @@ use crate::{
     instruments::Instruments,
     proofs::Proved,
     records::{DoubtRecord, FeedHead, Journal, RunInputs, Stored},
+    setback::KeyName,
     spec::RunSpec,
 };
 
@@ -53,7 +54,9 @@ pub enum Work {
     /// Sample the answers that no proof vouches for.
     Audit(Box<Audit>),
     /// Read a key that an audit lacked.
-    AwaitKey(Digest),
+    AwaitKey(KeyName),
+    /// Store a key that a worker has handed back.
+    KeepKey(Digest, Bytes),
     /// Draft a receipt.
     Account(Box<Account>),
     /// Number, sign and store drafts. The task counts as the first one's.
@@ -109,6 +112,13 @@ impl Compute {
     pub fn memory_bytes(&self) -> Option<u64> {
         let bytes = self.sources.iter().map(|(_, source)| source.bytes).sum();
         Some(self.computation.reads()?.footprint.memory_bytes(bytes))
+    }
+
+    /// Where its chunk's slices are, if it reads any.
+    pub fn slices(&self) -> Option<Slices> {
+        let sources = self.sources.iter().filter(|(kind, _)| !kind.is_key()).cloned();
+        let slices = Slices { chunk: self.computation.reads()?.chunk, sources: sources.collect() };
+        Some(slices).filter(|it| !it.sources.is_empty())
     }
 
     /// What another leader would need to do it, if it judges doubted replies.
@@ -173,6 +183,8 @@ pub struct Audit {
     pub is_paid: bool,
     /// Whether this leader's blame has found that the run's last proof failed for its witness.
     pub is_explained: bool,
+    /// Whether it has waited so long that it does without a slice which only gives errors.
+    pub is_overdue: bool,
     /// Another run, whose witness is read in place of the one that this run has lost.
     pub stand_in: Option<(Id, RunInputs)>,
     /// Drawn after the run has ended, and never shown.
@@ -187,6 +199,8 @@ pub struct Audited {
     pub samples: usize,
     /// What a trial lacked, or every possible sample of some worker.
     pub lacks: Option<Lack>,
+    /// The slices that it could not read.
+    pub lost: Vec<Slices>,
 }
 
 /// Whom an audit lets the receipt pay.
@@ -212,5 +226,5 @@ impl Clearance {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Lack {
     Slice,
-    Key(Digest),
+    Key(KeyName),
 }

@@ -67,6 +67,7 @@ impl Proving {
             let (key, value) = (key::verdict(record.number(), worker), encode(&record));
             self.verdicts.add(&key, &value).expect("it was just encoded");
             self.emit(Event::Commit(vec![Write::Put(key, value)]));
+            self.release_convict(worker);
             self.emit(Event::Convicted(record));
             for id in self.runs.keys().copied().collect::<Vec<_>>() {
                 self.with_run(id, |run| run.strike(worker));

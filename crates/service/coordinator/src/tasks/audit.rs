@@ -18,7 +18,7 @@ use crate::{
     proving::tasks::{Audit, Audited, Clearance, Lack, Load},
     records::{DoubtRecord, RunInputs, RunRecord},
     registrations::read_cut_key,
-    setback::Setback,
+    setback::{KeyName, Setback},
     spec::RunSpec,
     storing::StoredJournal,
 };
@@ -52,7 +52,7 @@ pub(super) async fn audit(task: &Audit, shop: &Workshop) -> Result<Audited, Setb
     let RunInputs { upload, manifest, .. } = task.stand_in.as_ref().map_or(own, |it| &it.1).clone();
     let Some(key) = read_cut_key(shop, own.cut).await? else {
         tracing::error!(cut = %own.cut, "no answer can be replayed, since both copies of a cut key are lost");
-        return without(Lack::Key(own.cut));
+        return without(Lack::Key(KeyName { digest: own.cut, bytes: 0 }));
     };
     let spec = spec(task, &key, upload)?;
     let load = Load { spec, manifest, journal: task.journal.clone(), max_attempts: u32::MAX };
@@ -84,7 +84,7 @@ pub(super) async fn audit(task: &Audit, shop: &Workshop) -> Result<Audited, Setb
         return without(Lack::Slice);
     };
 
-    let mut court = Court::new(shop, places, task.liars.clone());
+    let mut court = Court::new(shop, places, task);
     for (request, replies) in doubts {
         let signers = replies.iter().map(|it| it.worker).collect();
         court
@@ -120,13 +120,13 @@ pub(super) async fn audit(task: &Audit, shop: &Workshop) -> Result<Audited, Setb
         line.is_consistent |= reply.is_some_and(|it| inquiries.covered.contains(&it));
     }
     let mut audited = sample(task, &mut court, lines, &assignment, &queries).await?;
-    let Court { convicts, convictions, mut untried, .. } = court;
+    let Court { convicts, convictions, mut untried, lost, .. } = court;
     untried.retain(|worker, _| !convicts.contains(worker));
     // A true sample in one chunk says nothing of the chunk whose trial is yet to come.
     audited.clearance.passed.retain(|it| !convicts.contains(it) && !untried.contains_key(it));
     audited.lacks = audited.lacks.max(untried.values().copied().max());
     audited.clearance.untried = untried.into_keys().collect();
-    Ok(Audited { convictions, ..audited })
+    Ok(Audited { convictions, lost: lost.into_values().collect(), ..audited })
 }
 
 /// Replays one line of each worker. A step is drawn as often as it is dear. If it cannot be

@@ -12,7 +12,7 @@ use crate::{
     Workshop,
     proving::{
         Conviction, Places,
-        tasks::{Compute, Lack},
+        tasks::{Audit, Compute, Lack, Slices},
     },
     setback::Setback,
 };
@@ -24,11 +24,16 @@ pub struct Court<'a> {
     pub convictions: Vec<Conviction>,
     /// Those whom a trial might have convicted, if it had not lacked this.
     pub untried: BTreeMap<Address, Lack>,
+    /// The slices that could not be read, by chunk.
+    pub lost: BTreeMap<u32, Slices>,
+    is_overdue: bool,
 }
 
 impl<'a> Court<'a> {
-    pub fn new(shop: &'a Workshop, places: Places, convicts: BTreeSet<Address>) -> Self {
-        Self { shop, places, convicts, convictions: Vec::new(), untried: BTreeMap::new() }
+    pub fn new(shop: &'a Workshop, places: Places, audit: &Audit) -> Self {
+        let (convicts, is_overdue) = (audit.liars.clone(), audit.is_overdue);
+        let (convictions, untried, lost) = Default::default();
+        Self { shop, places, convicts, convictions, untried, lost, is_overdue }
     }
 
     /// Holds a trial of these workers, if there is one to hold.
@@ -138,15 +143,18 @@ impl<'a> Court<'a> {
                 self.convictions.extend(file(self.shop, &outcome.lies).await?);
                 Ok(Ok(outcome.computed))
             }
-            Err(loss @ (Setback::Lost(_) | Setback::LostKey(..))) => {
-                tracing::error!("some answers cannot be replayed: {loss}");
-                Ok(Err(if let Setback::LostKey(key, _) = loss {
-                    Lack::Key(key)
-                } else {
-                    Lack::Slice
-                }))
+            Err(setback) => {
+                let lack = match setback {
+                    Setback::LostKey(key, _) | Setback::Unreadable(Some(key), _) => Lack::Key(key),
+                    Setback::Lost(_) => Lack::Slice,
+                    Setback::Unreadable(None, _) if self.is_overdue => Lack::Slice,
+                    _ => return Err(setback),
+                };
+                tracing::error!("some answers cannot be replayed: {setback}");
+                let lost = compute.slices().filter(|_| lack == Lack::Slice);
+                self.lost.extend(lost.map(|it| (it.chunk, it)));
+                Ok(Err(lack))
             }
-            Err(setback) => Err(setback),
         }
     }
 }

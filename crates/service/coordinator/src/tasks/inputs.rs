@@ -5,9 +5,13 @@ use futures::future::{try_join, try_join_all};
 use futures::{StreamExt, stream};
 use shardproof_protocol::Source;
 use shardproof_prover::InputKind;
-use shardproof_store::part_key;
+use shardproof_store::{Error, part_key};
 
-use crate::{Workshop, keys, proving::tasks::Slices, setback::Setback};
+use crate::{
+    Workshop, keys,
+    proving::tasks::Slices,
+    setback::{KeyName, Setback},
+};
 
 const COPIES_AT_ONCE: usize = 4;
 
@@ -49,7 +53,7 @@ async fn make_spare(shop: &Workshop, slices: &Sources) -> Result<Result<(), Setb
 
 async fn read_either(shop: &Workshop, slices: &Sources) -> Result<Vec<Bytes>, Setback> {
     let loss = match read(shop, slices).await {
-        Err(loss @ (Setback::Lost(_) | Setback::Passing(_))) => loss,
+        Err(loss @ (Setback::Lost(_) | Setback::Passing(_) | Setback::Unreadable(..))) => loss,
         read => return read,
     };
     let spare = keys::spare(slices);
@@ -64,14 +68,21 @@ async fn read_either(shop: &Workshop, slices: &Sources) -> Result<Vec<Bytes>, Se
     read(shop, &Vec::from_iter(parts)).await
 }
 
+/// For a failed read of this key, or else of a slice.
+pub(super) fn unread(key: Option<KeyName>, error: Error) -> Setback {
+    match (key, &error) {
+        (_, Error::Unreadable(_)) => Setback::Unreadable(key, error.to_string()),
+        (Some(key), _) if error.is_loss() => Setback::LostKey(key, format!("{error:#}")),
+        _ => error.into(),
+    }
+}
+
 async fn read(shop: &Workshop, sources: &Sources) -> Result<Vec<Bytes>, Setback> {
     let inputs = sources.iter().map(async |(kind, source)| {
         let store = if kind.is_key() { &shop.key_blobs } else { &shop.blobs };
         let read = store.at_most(source.bytes).impatient().get(&source.key, source.digest).await;
-        read.map_err(|error| match kind.is_key() {
-            true => Setback::of_key(source.digest, error),
-            false => error.into(),
-        })
+        let key = KeyName { digest: source.digest, bytes: source.bytes };
+        read.map_err(|error| unread(kind.is_key().then_some(key), error))
     });
     try_join_all(inputs.collect::<Vec<_>>()).await
 }

@@ -12,7 +12,7 @@ use futures::FutureExt;
 use shardproof_accountable::{Evidence, Outcome, Run, Verdict};
 use shardproof_verifier::parse_public;
 
-use self::inputs::{fetch, make_spares};
+use self::inputs::{fetch, make_spares, unread};
 use crate::{
     Workshop, evidence, keys,
     panics::Panic,
@@ -50,8 +50,11 @@ async fn perform(task: &Work, shop: &Workshop) -> Result<Done, Setback> {
         }
         Work::Audit(it) => Done::Audited(audit::audit(it, shop).await?),
         &Work::AwaitKey(key) => {
-            let read = shop.key_blobs.impatient().get(&keys::key(key), key).await;
-            read.map(|_| Done::KeyMended).map_err(|error| Setback::of_key(key, error))?
+            let read = shop.key_blobs.impatient().get(&keys::key(key.digest), key.digest).await;
+            read.map(|_| Done::KeyMended).map_err(|error| unread(Some(key), error))?
+        }
+        Work::KeepKey(key, bytes) => {
+            shop.blobs.put(&keys::key(*key), bytes.clone()).await.map(|()| Done::KeyMended)?
         }
         Work::Account(it) => account::draft(it, shop).await?,
         Work::Sign(it) => account::sign(it, shop).await?,

@@ -65,10 +65,16 @@ async fn the_fleet_finds_a_flawless_run_on_another_witness_and_the_leader_reads_
 }
 
 #[tokio::test]
-async fn liars_that_always_come_back_cannot_spoil_every_attempt() {
+async fn liars_that_keep_coming_back_pay_a_key_for_each_attempt_and_get_one_chunk_replayed() {
     let mut trial = Trial::new(0..CHUNKS).await;
-    let receipt = trial.run(|turn| (turn.attempt as u8, Says::Garbage)).await;
-    assert!(receipt.proved && trial.convicts.len() <= 1 + receipt.steps.len());
+    let script = |turn: Turn| match turn.attempt {
+        ..=12 => (10 + turn.attempt as u8, Says::Garbage),
+        _ => (HONEST, Says::Truth),
+    };
+    let receipt = trial.run(script).await;
+    assert!(receipt.proved && trial.convicts.len() == 12);
+    let used = credits(&receipt, HONEST)[&Credit::Used];
+    assert!(used + 12 >= receipt.steps.len() * CHUNKS as usize);
 }
 
 #[tokio::test]

@@ -28,13 +28,13 @@ use crate::{
     trial::credits,
 };
 
-const DAY: u64 = 24 * 3600 * SECOND;
+pub const DAY: u64 = 24 * 3600 * SECOND;
 
-fn first_lies(worker: u8, request: &Request) -> Vec<u32> {
+pub fn first_lies(worker: u8, request: &Request) -> Vec<u32> {
     vec![(request.place.chunk + u32::from(worker == 0)) % CHUNKS]
 }
 
-fn only_wires(worker: u8, request: &Request) -> Vec<u32> {
+pub fn only_wires(worker: u8, request: &Request) -> Vec<u32> {
     if request.query.name() == "wires" { truth(worker, request) } else { Vec::new() }
 }
 
@@ -45,7 +45,7 @@ impl Service {
         self.holds = |_| false;
     }
 
-    fn dismiss_workers(&mut self) {
+    pub fn dismiss_workers(&mut self) {
         while let Some((session, _)) = self.sessions.pop_first() {
             self.core.fleet(|fleet| fleet.leave(session));
         }
@@ -58,7 +58,7 @@ impl Service {
         }
     }
 
-    async fn damage_shards(&self) {
+    pub async fn damage_shards(&self) {
         self.set_shards(|_| b"damaged").await
     }
 
@@ -77,7 +77,7 @@ impl Service {
         self.kinds_of_credit(0, 1).await != [Credit::Forfeited]
     }
 
-    async fn kinds_of_credit(&mut self, receipt: u64, worker: u8) -> Vec<Credit> {
+    pub async fn kinds_of_credit(&mut self, receipt: u64, worker: u8) -> Vec<Credit> {
         credits(&self.receipt(receipt).await, worker).into_keys().collect()
     }
 
@@ -91,7 +91,7 @@ impl Service {
         })
     }
 
-    async fn damage_slice(&self, chunk: usize) {
+    pub async fn damage_slice(&self, chunk: usize) {
         let pack = Digest::of(&self.cut.slices[chunk]).to_string();
         let blobs = self.shop.blobs.list(keys::UPLOADS).await.unwrap();
         let blob = blobs.iter().find(|it| it.contains(&pack)).unwrap();
@@ -99,13 +99,13 @@ impl Service {
     }
 
     /// Until each task that waits for them has been tried again.
-    async fn mend_shards(&mut self) {
+    pub async fn mend_shards(&mut self) {
         self.set_shards(|sound| sound).await;
         self.now += 60 * SECOND;
         self.run(5 * SECOND, truth).await;
     }
 
-    fn sign_junk(&mut self, is_one_on_time: bool) {
+    pub fn sign_junk(&mut self, is_one_on_time: bool) {
         self.sign_junk_at(0, 0, is_one_on_time)
     }
 
@@ -117,7 +117,7 @@ impl Service {
         self.core.proving(|it| it.replied(Answered { run, barrier, chunk, rivals }, junk));
     }
 
-    fn receipts(&mut self) -> u64 {
+    pub fn receipts(&mut self) -> u64 {
         self.core.proving(|it| it.feed_head().count)
     }
 
@@ -129,7 +129,7 @@ impl Service {
         }
     }
 
-    async fn receipt(&mut self, number: u64) -> Receipt {
+    pub async fn receipt(&mut self, number: u64) -> Receipt {
         let Some((_, Lookup::Here(stored))) = self.core.proving(|it| it.receipts(number, 1)).pop()
         else {
             panic!("there is no receipt {number}")
@@ -146,7 +146,7 @@ impl Service {
         self.dismiss_workers();
     }
 
-    fn keeps_nothing(&self) -> bool {
+    pub fn keeps_nothing(&self) -> bool {
         let kinds = ["run/", "entry/", "doubt/", "unsolved/", "waited/"];
         !self.store.0.keys().any(|key| kinds.iter().any(|kind| key.starts_with(kind)))
     }
@@ -550,7 +550,7 @@ async fn it_cannot_fail_the_next_job_of_its_own() {
 }
 
 /// Worker 0 is benched, and a second job has waited for long enough to be given to it.
-async fn with_only_a_benched_worker(script: Script, has_sitter: bool) -> Service {
+pub async fn with_only_a_benched_worker(script: Script, has_sitter: bool) -> Service {
     let mut service = Service::start(1).await;
     service.damage_shards().await;
     service.run(2 * SECOND, first_lies).await;
@@ -848,7 +848,7 @@ async fn so_is_one_whose_slice_was_destroyed_before_it_lied() {
 }
 
 impl Service {
-    fn has_released_all(&self) -> bool {
+    pub fn has_released_all(&self) -> bool {
         self.held
             .iter()
             .all(|&(worker, run, _)| self.told.contains(&(worker, Order::Release { run })))
@@ -1069,7 +1069,7 @@ async fn a_lost_slice_costs_only_the_signers_of_its_chunk_their_pay() {
 }
 
 /// Four honest workers have answered every barrier but the last.
-async fn before_the_opening(mut service: Service) -> Service {
+pub async fn before_the_opening(mut service: Service) -> Service {
     let answers = |worker, it: &Request| match it.query.name() {
         "open" => Vec::new(),
         _ => truth(worker, it),
@@ -1079,7 +1079,7 @@ async fn before_the_opening(mut service: Service) -> Service {
 }
 
 impl Service {
-    async fn cancel(&mut self) {
+    pub async fn cancel(&mut self) {
         self.core.ledger(|l| l.cancel("tenant", 0)).unwrap();
         self.run(SECOND, truth).await;
     }

@@ -49,6 +49,8 @@ pub struct Service {
     pub told: Vec<(u8, Order)>,
     /// What a worker sends when this piece is recalled, if anything. At first none has kept a slice.
     pub hands_back: fn(u8, Bytes) -> Option<Bytes>,
+    /// Whether those who join say that they have every shard.
+    pub have_keys: bool,
 }
 
 pub fn truth(_: u8, request: &Request) -> Vec<u32> {
@@ -61,12 +63,16 @@ impl Service {
     }
 
     pub async fn with_cut(workers: u8, cut: Fixture) -> Self {
+        Self::with_policy(workers, cut, Policy::default()).await
+    }
+
+    pub async fn with_policy(workers: u8, cut: Fixture, policy: Policy) -> Self {
         let blobs = Blobs::in_memory();
         for key in cut.shards.iter().chain(&cut.bases).chain([&cut.key.to_bytes()]) {
             blobs.put(&keys::key(Digest::of(key)), key.clone().into()).await.unwrap();
         }
         let mut service = Self {
-            core: core_with(Policy::default(), &cut),
+            core: core_with(policy, &cut),
             cut,
             store: Store::default(),
             shop: Workshop::new(blobs.clone(), blobs, Identity::from_seed([99; 32])),
@@ -79,6 +85,7 @@ impl Service {
             held: BTreeSet::new(),
             told: Vec::new(),
             hands_back: |_, _| Some(Bytes::new()),
+            have_keys: false,
         };
         (0..workers).for_each(|worker| service.join(worker));
         service.run(SECOND, truth).await;
@@ -88,7 +95,8 @@ impl Service {
 
     pub fn join(&mut self, worker: u8) {
         let chunks = self.held.iter().filter(|held| held.0 == worker).map(|held| (held.1, held.2));
-        let hello = Hello { chunks: chunks.collect(), ..Hello::default() };
+        let keys = self.cut.shards.iter().filter(|_| self.have_keys).map(|it| Digest::of(it));
+        let hello = Hello { chunks: chunks.collect(), keys: keys.collect(), ..Hello::default() };
         self.sessions.insert(self.core.join(address(worker), hello).unwrap(), worker);
     }
 
@@ -172,8 +180,9 @@ impl Service {
                 self.held.contains(&(worker, recall.run, *chunk))
                     && Digest::of(slice) == recall.slice
             });
-            let piece =
-                recall.read(slice.filter(|_| !is_released).map(|it| std::io::Cursor::new(it.1)));
+            let shard = self.cut.shards.iter().find(|it| Digest::of(it) == recall.slice);
+            let slice = slice.filter(|_| !is_released).map(|it| it.1);
+            let piece = recall.read(slice.or(shard).map(std::io::Cursor::new));
             if let Some(piece) = (self.hands_back)(worker, piece) {
                 self.core.report(session, Report::Recalled(recall, piece));
             }

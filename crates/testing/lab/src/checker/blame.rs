@@ -72,10 +72,6 @@ pub fn check(view: &View, report: &mut Report) -> BTreeSet<(Address, Id)> {
     let punished: Vec<_> =
         lies.iter().copied().filter(|lie| first_verdicts.contains_key(&lie.worker)).collect();
     for (name, batch) in &view.batches {
-        for (line, job) in batch.statuses() {
-            let bounded = job.attempts <= job.barriers + 2;
-            hold!(report, Blame, bounded, "{name} has taken {} attempts on {line}", job.attempts);
-        }
         let failed_proofs = batch.statuses().map(|(_, job)| job.attempts.saturating_sub(1)).max();
         if let Some(failed @ 1..) = failed_proofs {
             let here = punished

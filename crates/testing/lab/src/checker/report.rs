@@ -82,8 +82,7 @@ impl Report {
             count("jobs", (last.tries > 0).into());
             count(&format!("batches {:?}", last.state).to_lowercase(), 1);
             count("jobs with a failed proof", (last.attempts > 1).into());
-            let is_at_the_bound = last.attempts == last.barriers + 2;
-            count("jobs with the most attempts that liars can force", is_at_the_bound.into());
+            count("jobs that were spoiled three times", (last.attempts > 3).into());
             let failures = batch.statuses().filter_map(|(_, job)| job.failure.as_ref());
             let codes: BTreeSet<_> = failures.map(|each| format!("{:?}", each.code)).collect();
             codes.iter().for_each(|code| count(&format!("jobs once failed as {code}"), 1));

@@ -293,7 +293,7 @@ impl World {
         self.tally.lies += seen("lies");
         self.tally.failures += seen("jobs once failed");
         self.tally.lost += seen("jobs once failed as WitnessLost");
-        self.tally.at_the_bound += seen("jobs with the most attempts");
+        self.tally.besieged += seen("jobs that were spoiled three times");
         Ok(())
     }
 

@@ -33,7 +33,7 @@ impl Leader {
 
     pub(crate) async fn naming_unreadable(&self, mut job: JobStatus) -> Result<JobStatus> {
         let found = self.unreadable(&job.tenant, job.batch).await?;
-        job.unreadable = found.and_then(|(_, blobs)| blobs.into_iter().next());
+        job.unreadable = found.and_then(|(_, blobs)| blobs.into_iter().next()).or(job.unreadable);
         job.expected_at.take_if(|_| job.unreadable.is_some());
         Ok(job)
     }

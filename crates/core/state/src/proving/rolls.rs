@@ -1,0 +1,98 @@
+//! Keys may be free, so a convict can come back under a new one and spoil the same run again.
+//!
+//! So at its second failed proof a run closes its *roll*: it asks only the workers who are connected
+//! then. Each later failure takes a liar off the roll. The roll opens to all who have come since
+//! only if those on it do not answer, so once it has an honest worker, the liars run out.
+
+use std::collections::BTreeSet;
+
+use shardproof_protocol::{Address, Id};
+
+use super::{Proving, runs::Live};
+use crate::time::{SECOND, Time};
+
+/// How long those on a roll may leave the run with no answer. It doubles whenever the roll opens.
+const PATIENCE: (Time, Time) = (2 * SECOND, 32 * SECOND);
+/// Each attempt after so many begins with a rest. That bounds the journal and the replays of a run
+/// that has liars without end, and nobody else.
+const ATTEMPTS_WITHOUT_REST: u32 = 32;
+const ATTEMPTS_A_DOUBLING: u32 = 4;
+
+pub struct Roll {
+    listed: BTreeSet<Address>,
+    /// Those who are connected, and not listed.
+    latecomers: BTreeSet<Address>,
+    patience: Time,
+    /// Since when the run has wanted an answer, and has had none.
+    pub waits_since: Time,
+    /// Until then the run asks nothing.
+    pub rests_until: Option<Time>,
+}
+
+impl Proving {
+    /// The run's proof has just failed.
+    pub(super) fn close_roll(&mut self, id: Id) {
+        let Live { run, roll, .. } = self.runs.get_mut(&id).expect("it has just spoken");
+        let attempt = run.journal().attempt();
+        if attempt > 1 {
+            let roll = roll.get_or_insert_with(|| Roll {
+                listed: self.connected.clone(),
+                latecomers: BTreeSet::new(),
+                patience: PATIENCE.0,
+                waits_since: self.now,
+                rests_until: None,
+            });
+            let rest = |beyond: u32| SECOND << (beyond / ATTEMPTS_A_DOUBLING).min(32);
+            roll.rests_until =
+                attempt.checked_sub(ATTEMPTS_WITHOUT_REST).map(|it| self.now + rest(it));
+        }
+    }
+
+    pub(crate) fn joined(&mut self, worker: Address) {
+        self.connected.insert(worker);
+        for (&id, Live { run, roll, .. }) in &mut self.runs {
+            if let Some(roll) = roll.as_mut().filter(|it| !it.listed.contains(&worker)) {
+                roll.latecomers.insert(worker);
+                run.suspend(worker);
+                self.news.push(id);
+            }
+        }
+    }
+
+    pub(crate) fn left(&mut self, worker: Address) {
+        self.connected.remove(&worker);
+        self.key_recalls.left(worker);
+        let was_late = |(&id, live): (_, &mut Live)| {
+            live.roll.as_mut()?.latecomers.remove(&worker).then_some(id)
+        };
+        for id in Vec::from_iter(self.runs.iter_mut().filter_map(was_late)) {
+            self.let_in(id, worker);
+        }
+    }
+
+    pub(super) fn review_rolls(&mut self) {
+        let mut admitted = Vec::new();
+        for (&id, Live { run, roll, .. }) in &mut self.runs {
+            let Some(roll) = roll else { continue };
+            self.news.extend(roll.rests_until.take_if(|until| *until <= self.now).map(|_| id));
+            if roll.rests_until.is_some() || run.question().is_none_or(|it| it.wanted.is_empty()) {
+                roll.waits_since = self.now;
+            } else if !roll.latecomers.is_empty()
+                && (roll.waits_since + roll.patience <= self.now
+                    || self.connected.is_subset(run.set_aside()))
+            {
+                (roll.waits_since, roll.patience) = (self.now, PATIENCE.1.min(2 * roll.patience));
+                admitted.extend(roll.latecomers.iter().map(|&worker| (id, worker)));
+                roll.listed.append(&mut roll.latecomers);
+            }
+        }
+        admitted.into_iter().for_each(|(id, worker)| self.let_in(id, worker));
+    }
+
+    fn let_in(&mut self, id: Id, worker: Address) {
+        let cut = self.runs[&id].places.spec.cut;
+        if self.barred(cut).all(|barred| barred != worker) {
+            self.with_run(id, |run| run.reinstate(worker));
+        }
+    }
+}

@@ -1,0 +1,104 @@
+//! Liars with keys without end neither fail a job, nor have the leader prove it, nor keep it from an honest worker.
+
+use std::sync::{Arc, Mutex};
+
+use shardproof_circuit::generate::Kind;
+use shardproof_coordinator::{
+    Policy,
+    time::{MILLISECOND, SECOND},
+};
+use shardproof_protocol::{Address, Request};
+use shardproof_prover::fixture::Fixture;
+use shardproof_scheduler::Placement;
+
+use crate::{
+    service::{Service, truth},
+    trial::{address, credits},
+};
+
+const HONEST: u8 = 200;
+const SITTER: u8 = 201;
+
+fn script(worker: u8, request: &Request) -> Vec<u32> {
+    match worker {
+        HONEST => truth(worker, request),
+        SITTER => Vec::new(),
+        _ => vec![request.place.chunk ^ 1],
+    }
+}
+
+/// Every request goes to this key, if it may be asked.
+#[derive(Debug, Default)]
+struct Favourite(Mutex<Address>);
+
+impl Placement for Favourite {
+    fn choose(&self, _: usize, _: u32, workers: &[Address]) -> Option<Address> {
+        let favourite = Some(*self.0.lock().unwrap()).filter(|it| workers.contains(it));
+        favourite.or(workers.first().copied())
+    }
+}
+
+/// One liar has too many chunks to replay, and is back under a new key as soon as it is convicted.
+struct Siege {
+    service: Service,
+    favourite: Arc<Favourite>,
+    keys: usize,
+}
+
+impl Siege {
+    async fn start() -> Self {
+        let (favourite, mut policy) = (Arc::<Favourite>::default(), Policy::default());
+        policy.tuning.placement = Some(favourite.clone());
+        let cut = Fixture::generated(Kind::Random, 128, 0, 3);
+        Self { service: Service::with_policy(0, cut, policy).await, favourite, keys: 0 }
+    }
+
+    async fn go_on(&mut self, seconds: u64) {
+        let Self { service, favourite, keys } = self;
+        let end = service.now + seconds * SECOND;
+        while service.now < end && !service.is_proved() {
+            if service.faulty() == *keys {
+                *favourite.0.lock().unwrap() = address(*keys as u8);
+                service.join(*keys as u8);
+                *keys += 1;
+            }
+            service.run(10 * MILLISECOND, script).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_liar_that_comes_back_under_new_keys_spoils_two_attempts_and_the_fleet_does_the_third() {
+    let mut siege = Siege::start().await;
+    siege.service.join(HONEST);
+    siege.go_on(20).await;
+    let Siege { mut service, .. } = siege;
+    assert_eq!((service.is_proved(), service.core.overview().failed_attempts), (true, 2));
+    service.run(SECOND, script).await;
+    let receipt = service.receipt(0).await;
+    let answers: usize = credits(&receipt, HONEST).into_values().sum();
+    assert!(answers + 2 >= receipt.steps.len() * 16, "the leader gave more than one for each key");
+}
+
+#[tokio::test]
+async fn one_who_sits_on_the_roll_keeps_no_later_worker_out() {
+    let mut siege = Siege::start().await;
+    siege.service.join(SITTER);
+    siege.go_on(20).await;
+    assert!((3..8).contains(&siege.service.core.overview().failed_attempts));
+    siege.service.join(HONEST);
+    siege.go_on(40).await;
+    assert!(siege.service.is_proved());
+}
+
+#[tokio::test]
+async fn with_nobody_else_the_job_waits_for_an_honest_worker() {
+    let mut siege = Siege::start().await;
+    siege.go_on(120).await;
+    let all = siege.service.core.overview();
+    assert!((41..56).contains(&all.failed_attempts) && all.proofs + all.failures == 0, "{all:?}");
+    assert_eq!(siege.service.faulty() as u64, all.failed_attempts);
+    siege.service.join(HONEST);
+    siege.go_on(90).await;
+    assert!(siege.service.is_proved());
+}
