@@ -181,3 +181,21 @@ fn on_a_fleet_that_keeps_up_a_job_passes_only_what_one_tenant_has_too_much() {
         assert_eq!(priority(50) <= priority(11), passes, "{tenants} tenants");
     }
 }
+
+#[test]
+fn spans_that_come_one_at_a_time_get_a_whole_share_of_a_flooded_fleet() {
+    let mut rig = Rig::warm(Tuning::default(), 16, 8);
+    let name = |at| if at == 0 { "north.spans".into() } else { format!("tenant-{at}") };
+    let mut sent = [0; 24];
+    let ended = |rig: &Rig, at| rig.ended.iter().filter(|it| it.0 / 1000 == at).count() as u64;
+    while ended(&rig, 1) < 20 {
+        for (at, sent) in (0..).zip(&mut sent) {
+            if *sent < ended(&rig, at) + if at == 0 { 1 } else { 16 } {
+                rig.submit(&name(at), 1000 * at + *sent);
+                *sent += 1;
+            }
+        }
+        rig.wait(20 * MILLISECOND);
+    }
+    assert!((17..=23).contains(&ended(&rig, 0)), "{} spans", ended(&rig, 0));
+}
