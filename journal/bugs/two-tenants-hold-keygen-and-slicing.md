@@ -29,5 +29,8 @@ The tests are `two_of_the_largest_that_make_headway_give_a_third_its_turn_and_th
 | **Let a step of any size into the side lane, the shortest first.** | Key generation may take 18 GiB, not 14. That needs three tenants with the largest files at once. |
 
 A step leaves that lane once it has run for longer than some waiting step's patience. That is 10 s at first, and then twice the waiting step's own longest run. So a step waits a few times its own length for each rival, however long that one is.
-A stream of new steps can keep a long one from ending there. It has kept its place in the main queue, so it then waits as it did before.
 The tests are `a_large_step_does_not_wait_for_two_of_the_largest` and the one after it.
+
+**A stream of new steps** could then keep a long one from ending there. Never stopping the oldest would let an endless step hold the lane. So a step's sure turn doubles each time that it loses its work, and it loses under twice its length in all.
+A step of up to 1 GiB would wait for those turns, so it gets its first 10 s in a lane of its own. That costs 1 GiB more.
+The tests are `a_stream_of_short_steps_of_any_size_does_not_keep_a_long_one_from_ending` and the one after it.

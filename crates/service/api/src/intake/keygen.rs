@@ -3,6 +3,7 @@
 //! Each step is priced before it runs. Tenants generate side by side, on threads of their own, so the
 //! system shares the cores out. No step may take over half the memory, so one tenant keeps no other waiting.
 //! Several can, so a step may meanwhile try a side lane, where it gives way to any that may be shorter.
+//! Each time that costs it its work, its next turn there is twice as long. Small steps first try a lane of their own.
 //! And the longest step, which keeps the chunks that it has made, takes turns with those that wait.
 
 use std::{pin::pin, sync::Arc, time::Duration};
@@ -35,6 +36,8 @@ pub struct Budget {
     main: Semaphore,
     /// For one step of any size.
     side: Semaphore,
+    /// For the first turn of one step of the least size.
+    brief: Semaphore,
     /// For each step that waits, how long it lets another have the side lane.
     waiting: watch::Sender<Vec<Duration>>,
     least_turn: Duration,
@@ -43,7 +46,13 @@ pub struct Budget {
 impl Default for Budget {
     fn default() -> Self {
         let (main, side) = (Semaphore::new(BUDGET_MIB as usize), Semaphore::new(1));
-        Self { main, side, waiting: <_>::default(), least_turn: LEAST_TURN }
+        Self {
+            main,
+            side,
+            brief: Semaphore::new(1),
+            waiting: <_>::default(),
+            least_turn: LEAST_TURN,
+        }
     }
 }
 
@@ -101,22 +110,31 @@ impl Budget {
         let mib = LEAST_MIB.max(mib as u32);
         // It keeps its place in the main queue throughout.
         let mut main = pin!(maybe_done(self.main.acquire_many(mib)));
-        let mut patience = self.least_turn;
+        let (mut patience, mut sure_turn) = (self.least_turn, self.least_turn);
+        let mut may_be_brief = mib == LEAST_MIB;
         loop {
             let lane = async {
                 tokio::select! {
                     biased;
                     () = &mut main => None,
-                    place = self.side_lane(patience) => Some(place),
+                    place = self.brief.acquire(), if may_be_brief => place.ok(),
+                    place = self.side_lane(patience), if !may_be_brief => Some(place),
                 }
             };
             let mut side = unless(revoked, lane).await?;
             let (began, mut made) = (Instant::now(), headway.0.subscribe());
+            let kept = made.clone();
+            let must_leave = async {
+                sleep(sure_turn).await;
+                if !may_be_brief {
+                    self.outlasts_a_patience(began).await;
+                }
+            };
             let in_main = async {
                 tokio::select! {
                     biased;
                     () = &mut main => Ok(side.take().map(drop)),
-                    () = self.outlasts_a_patience(began) => Err(()),
+                    () = must_leave => Err(()),
                 }
             };
             let has_had_its_turn = async {
@@ -135,6 +153,8 @@ impl Budget {
             }
             // So its wait grows with its own length, and not with that of any other step.
             patience = patience.max(2 * began.elapsed());
+            sure_turn = if kept.borrow().has_changed() { self.least_turn } else { 2 * sure_turn };
+            may_be_brief = false;
             if main.as_mut().take_output().is_some() {
                 main.set(maybe_done(self.main.acquire_many(mib)));
             }
@@ -314,6 +334,40 @@ mod tests {
         let long = tokio::time::timeout(Duration::from_secs(120), step(100));
         let ended = tokio::join!(step(u64::MAX), long.inspect(|_| drop(revoke)));
         assert_eq!(ended, (Err(stopped()), Ok(Ok(()))));
+    }
+
+    #[tokio::test]
+    async fn a_stream_of_short_steps_of_any_size_does_not_keep_a_long_one_from_ending() {
+        for mib in [LEAST_MIB, MOST_MIB] {
+            let budget = Budget { least_turn: Duration::from_millis(10), ..Budget::default() };
+            let _theirs = budget.main.acquire_many(2 * MOST_MIB).await.unwrap();
+            let never = pending().boxed().shared();
+            let long = budget.run(u64::from(MOST_MIB) << 20, 1, &never, || {
+                for _ in 0..100 {
+                    shardproof_kernels::checkpoint();
+                    std::thread::sleep(Duration::from_millis(5));
+                }
+            });
+            let stream = async {
+                loop {
+                    budget.run(u64::from(mib) << 20, 1, &never, || ()).await.unwrap();
+                }
+            };
+            tokio::select! {
+                ended = tokio::time::timeout(Duration::from_secs(60), long) => {
+                    assert_eq!(ended, Ok(Ok(())));
+                }
+                () = stream => {}
+            }
+        }
+    }
+
+    #[tokio::test]
+    async fn a_small_step_does_not_wait_for_that_ones_turn_to_end() {
+        let (budget, never) = (Budget::default(), pending().boxed().shared());
+        let _theirs = (budget.main.acquire_many(2 * MOST_MIB).await, budget.side.acquire().await);
+        let small = tokio::time::timeout(Duration::from_secs(60), budget.run(0, 1, &never, || 7));
+        assert_eq!(small.await, Ok(Ok(7)));
     }
 
     #[tokio::test]
