@@ -12,7 +12,8 @@ import { type TLSSocket, createSecureContext, rootCertificates } from "node:tls"
 import type { ApiError, ErrorCode } from "./types.js";
 
 export const PAUSE_MS = 200;
-const PROBE_MS = 5000;
+const PROBE_MS = 10000;
+const PROBE_EVERY_MS = 2000;
 const BLOCK_BYTES = 1 << 20;
 /** So many times a write gets twice as long, and uses up no patience. */
 const MAX_OVERRUNS = 5;
@@ -216,6 +217,17 @@ export class Transport {
     return this.#onceAt(index, "GET", "/readyz", {}).then(Boolean, () => false);
   }
 
+  /** A call may honestly take minutes. So it is ended from the side, once its coordinator answers no probe. */
+  async #watch(index: number, request: http.ClientRequest): Promise<void> {
+    for (;;) {
+      await sleep(PROBE_EVERY_MS, undefined, { ref: false });
+      if (request.destroyed) return;
+      await this.#onceAt(index, "GET", "/readyz", {}).catch((error) => {
+        if (error.cause instanceof Silent) request.destroy(new Error("it stopped answering"));
+      });
+    }
+  }
+
   async #onceAt<T>(index: number, method: string, path: string, query: Query, body?: unknown, more?: object): Promise<T> {
     const url = new URL(this.#urls[index] + path);
     for (const [name, value] of Object.entries(query)) {
@@ -233,6 +245,7 @@ export class Transport {
     // With no agent, each call has its own connection, and so no other client's trust.
     const options = { method, headers, timeout, agent: false, ...this.#tls };
     const request = (url.protocol === "https:" ? https : http).request(url, options);
+    if (this.#urls.length > 1 && path !== "/readyz") void this.#watch(index, request);
 
     let response, content;
     try {

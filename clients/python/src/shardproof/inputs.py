@@ -7,10 +7,13 @@ from pathlib import Path
 from typing import Any
 
 
-def read_inputs(given: str | Path | Mapping[str, Any]) -> list[Any]:
-    """A file has one input, or an array of them. A folder stands for its .json files, with 2.json before 10.json."""
+def read_inputs(given: str | Path | Mapping[str, Any]) -> list[str]:
+    """As items of a JSON array. A file's own text is sent, since parsing would round its fractions.
+
+    A file has one input, or an array of them. A folder stands for its .json files, with 2.json before 10.json.
+    """
     if isinstance(given, Mapping):
-        return [dict(given)]
+        return [json.dumps(dict(given))]
     path = Path(given)
     if path.is_dir():
         files = [file for file in path.iterdir() if file.suffix.lower() == ".json" and not file.name.startswith(".")]
@@ -18,8 +21,10 @@ def read_inputs(given: str | Path | Mapping[str, Any]) -> list[Any]:
             raise ValueError(f"{path} has no .json file")
         files.sort(key=lambda file: (re.sub("[0-9]+", lambda number: number[0].zfill(40), file.name), file.name))
         return [signals for file in files for signals in read_inputs(file)]
+    content = path.read_bytes()
     try:
-        content = json.loads(path.read_bytes())
+        text = content.decode(json.detect_encoding(content)).strip()
+        items = text[1:-1].strip() if isinstance(json.loads(text), list) else text
     except ValueError as error:
         raise ValueError(f"{path} is not JSON: {error}") from error
-    return content if isinstance(content, list) else [content]
+    return [items] if items else []

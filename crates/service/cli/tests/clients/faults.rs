@@ -395,6 +395,17 @@ async fn check_mapping(run: impl AsyncFn(Vec<String>, &str, u64) -> String) {
     }
 }
 
+/// The first coordinator accepts connections, as a frozen process does, and reads nothing.
+async fn check_freezing(run: impl AsyncFn(Vec<String>, &str, u64) -> String) {
+    let frozen = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let past = async |scheme| {
+        let successor = Script::leader(&[ours(200, "whole")]).serve().await;
+        let urls = vec![format!("{scheme}://{}", frozen.local_addr().unwrap()), successor];
+        timeout(FOR_EVER / 3, run(urls, "read", FOR_EVER.as_secs())).await.expect("it still waits")
+    };
+    assert_eq!(tokio::join!(past("http"), past("https")), ("whole".into(), "whole".into()));
+}
+
 fn header<'a>(head: &'a str, name: &str) -> &'a str {
     let mut fields = head.lines().filter_map(|line| line.split_once(':'));
     fields.find(|field| field.0.eq_ignore_ascii_case(name)).map_or("", |field| field.1.trim())
@@ -461,13 +472,29 @@ async fn so_does_the_python_client() {
         python.env("PYTHONPATH", format!("{TOP}/clients/python/src"));
         said(python.args(["-B", "-c", PYTHON, task, &seconds.to_string()]), urls).await
     };
-    check_all(&run).await;
+    tokio::join!(check_all(&run), check_freezing(&run));
     check_proxies(&run).await;
     check_steering(&run).await;
     check_marks(&run).await;
     check_registering(&run).await;
     check_rewriting(&run).await;
     check_mapping(&run).await;
+}
+
+#[tokio::test]
+async fn python_sends_the_numbers_of_a_file_as_they_are_written() {
+    let program = r#"
+import http.client, pathlib, shardproof, sys
+pathlib.Path("a").write_text('[{"x": 4503599627370497.5}]', "utf-16")
+pathlib.Path("b").write_text("[ ]")
+http.client.HTTPConnection.request = lambda _, method, path, body, headers: sys.exit(body.decode())
+shardproof.Client().submit_inputs("circuit", 0, "a", "b", {"x": 1})
+"#;
+    let (folder, mut python) = (tempfile::tempdir().unwrap(), Command::new("python3"));
+    python.env("PYTHONPATH", format!("{TOP}/clients/python/src")).current_dir(&folder);
+    let sent =
+        said(python.args(["-B", "-c", program]), vec![Script::leader(&[]).serve().await]).await;
+    assert_eq!(sent, r#"[{"x": 4503599627370497.5},{"x": 1}]"#);
 }
 
 /// Hashing a gigabyte takes a second, and the tenant may write the batch's next file meanwhile.
@@ -503,7 +530,7 @@ async fn so_does_the_typescript_client() {
         node.args(["--input-type=module", "-e", TYPESCRIPT, task, &seconds.to_string()]);
         said(node.current_dir(&built), urls).await
     };
-    check_all(&run).await;
+    tokio::join!(check_all(&run), check_freezing(&run));
     check_proxies(&run).await;
     check_steering(&run).await;
     check_marks(&run).await;

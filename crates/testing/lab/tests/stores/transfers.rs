@@ -379,3 +379,11 @@ async fn wrong_bytes_that_pass_are_no_damage() {
         assert_eq!(blobs.get("blob", hash(&bytes)).await.as_ref(), Ok(&bytes));
     }
 }
+
+#[tokio::test]
+async fn a_large_write_is_given_up_once_a_probe_beside_it_gets_no_answer() {
+    let site = Site::start().await;
+    site.meddle("HTTP", || Meddling::Delay(Duration::from_secs(600)));
+    let error = site.blobs.put("large", contents("large", LARGE)).await.unwrap_err();
+    assert!(error.to_string().contains("probe"), "{error}");
+}
