@@ -275,7 +275,7 @@ impl Registrar {
         order: &Order,
         spool: &Arc<Spool>,
     ) -> Option<Result<(), ApiError>> {
-        let mut pause = FIRST_PAUSE;
+        let (mut pause, mut waited) = (FIRST_PAUSE, Duration::ZERO);
         loop {
             let leader = self.node.leader().ok()?;
             let Err(error) = self.add(order, spool).await else { return Some(Ok(())) };
@@ -284,13 +284,18 @@ impl Registrar {
                 return Some(spool.check().await.and(Err(error)));
             }
             if error.code == ErrorCode::QueueFull {
+                // Later batches may take all the room that earlier ones leave.
+                let expiry = leader.peek(|it| it.core.ledger(|l| l.limits().upload_expiry)).await;
+                if expiry.is_ok_and(|seconds| waited.as_secs() >= seconds) {
+                    return Some(Err(error));
+                }
                 tracing::info!(order.tenant, %error, "a registration waits for room");
                 if let Err(revoked) =
                     keygen::unless(&order.revoked, tokio::time::sleep(pause)).await
                 {
                     return Some(Err(revoked));
                 }
-                pause = LONGEST_PAUSE.min(2 * pause);
+                (pause, waited) = (LONGEST_PAUSE.min(2 * pause), waited + pause);
             } else if !error.code.is_transient()
                 || tokio::time::timeout(ENDING, leader.ended()).await.is_err()
             {
