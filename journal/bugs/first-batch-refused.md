@@ -22,6 +22,6 @@ Unsolved runs no longer count. A receipt that waits for a lost witness stops wai
 
 In the second case the batch is proved, and is published once the archive has moved. Until then it stays the first unpublished batch, so the tenant has at most one record more than before.
 
-**What is left.** A *skip* at the archive's limit is still refused with `queue_full`. It lets nothing in, and a skip that was shown would make the next batch the first.
+A *skip* at the archive's limit was refused too, though it may be what frees a full bucket. It is now recorded like a proof, and the feed passes it once the archive has moved. `a_tenant_is_held_back_while_its_archive_lags` shows that.
 
 **Tests.** The three in the core's `first_batch.rs`. The first replaces `a_tenant_is_held_back_while_its_runs_wait_for_receipts`, which required the refusal. It requires the bound on journals, and that later batches are refused.

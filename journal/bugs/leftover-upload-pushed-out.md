@@ -15,8 +15,14 @@ A `submit` that is refused because the batch is final ends its upload, so a clie
 
 **Cost.** Such uploads count against the quota for up to `--upload-expiry`.
 
-**Still open.** A tenant that leaves 1,536 uploads with slices is refused even its first unpublished batch, until it submits or deletes some, or they expire. So are its slices, once such uploads hold twice its quota. No fix exists.
-Each upload is a record, so one of three things must give: that a slice which was answered for stays, that the first batch is always let in, or that no tenant can fill the stores.
-They cannot all hold. Let a tenant open upload after upload for its first batch, and send each one slice of fresh random bytes, all within `--upload-expiry`. If each is let in and answered for, the service must be able to give back all those bytes, and no encoding makes that finite.
-Handing back an open upload does not escape this, since its slots are taken and the new slice is then refused ([it was tried](upload-handed-back.md)). 5b42e6e kept the second by giving up the first.
-The second loses nothing, and harms only the tenant that caused it. `the_first_batch_is_let_in_however_many_uploads_it_has_left` is expected to fail.
+## The first batch was then refused
+
+A tenant that left 1,536 uploads with slices was refused even its first unpublished batch. So were its slices, once such uploads held twice its quota.
+We first argued that no fix exists: answered slices must stay, the first batch must be let in, and the stores must not fill. But only the acknowledgement needs an answer for the slices.
+
+**Fix.** Beyond those limits the first batch gets an upload that answers for no slice: its calls list none. So it can be pushed out like any empty upload, of which a batch has three, and it ends with its leader.
+Its slices wait only for the collector.
+
+**Cost.** Such an upload cannot be resumed. A command of dd873cc that slices the witness itself takes the empty list for an error, where it used to be refused.
+
+**Tests.** `the_first_batch_is_let_in_however_many_uploads_it_has_left`, and `the_first_batch_is_proved_though_leftover_uploads_hold_twice_the_quota`.

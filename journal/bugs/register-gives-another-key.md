@@ -8,9 +8,16 @@
 
 **Fix.** All three ask `key_conversion`. `register` reads the setups and the tenant's ids from `GET /v1/key-making`. A new record says which circuits were first registered in format 9, and those are never taken for older ones.
 
-**Also tried, or left.** A circuit that dd873cc registered with `--layout least-gas` has the very bytes of one from 80150ee. It is still taken for one, until it is retired, with a warning that names a way out. Dropping that guess would change the keys of deployed contracts.
-The first fix made two new bugs, which an independent test found. It took retired circuits for older ones too. And it kept the former choice of layout if *any* command had registered that file, so a repeated command could change its key. Now only an id from an earlier format keeps it.
+**Also tried.** The first fix made two new bugs, which an independent test found. It took retired circuits for older ones too. And it kept the former choice of layout if *any* command had registered that file, so a repeated command could change its key. Now only an id from an earlier format keeps it.
 
 **Cost.** One call, and one small record for each circuit. A new registration under PST may get another layout than before, which is `keygen`'s.
 
 **Tests.** The two in `layouts/same_key.rs`.
+
+## Still open
+
+A circuit that dd873cc registered with `--layout least-gas` passes for one that 80150ee made of `--witnesses N`, until it is retired. Its record, cut key and shards have the same bytes in both versions.
+
+Knowing the version would not help either, since dd873cc made the same guess, and stored nothing when it did. So take two tenants of dd873cc with that circuit, of whom one also ran `register --witnesses 8` and deployed the key.
+Their stores are equal. The same command must give one the deployed key, and the other `keygen`'s. Refusing it would stop each script that registers at every start.
+So the key is kept, which harms no deployed contract, and a warning names the way to a new one. `nor_does_one_from_before_format_9` is expected to fail.

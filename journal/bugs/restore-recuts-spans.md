@@ -12,6 +12,18 @@
 
 **Cost.** Up to one span's batches are posted at the gas of single proofs. If a stranger's statement takes a span's place and ends at an unknown root, the relay cannot tell it from a longer span. It warns, and exits only once the service has more witnesses than a post can hold.
 
-**Still open.** With `span --only` those batches have no proofs, and their witnesses are gone. The relay says how many there are, and exits. `docs/relay.md` has the way on.
+**Tests.** `relay/recut.rs`.
 
-**Tests.** `relay/recut.rs`. Its second test is expected to fail.
+## With `span --only`
+
+Those batches had no proofs, and their witnesses were gone, so the relay still exited.
+
+| option | verdict |
+|---|---|
+| The relay tells the service where the rollup ends. | It races with `span`, and may be down. |
+| Keep the witnesses of spanned batches, and prove one on demand. | A published batch would get a second result. |
+| **After a restore, batches get their own proofs too.** | Chosen. |
+
+A restore that may lose work writes a record `resent/TENANT` for each tenant that has used spans. It covers the next 1,024 batches, since nothing tells how many were lost. A limit in time would pass while the tenant is away.
+
+**Cost.** Those batches are proved twice, unless the tenant ends that early. If more were lost, or the backup is from before the tenant's first `span`, `docs/relay.md` has the way on.

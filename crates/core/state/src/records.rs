@@ -22,7 +22,7 @@ pub use self::{
     reading::*,
     receipt::ReceiptRecord,
     run::*,
-    span::{KeptRecord, Reach, SpanPlan, SpanningRecord},
+    span::{KeptRecord, Reach, Resent, SpanPlan, SpanningRecord},
     stored::{Stored, copy_of},
     verdicts::*,
 };

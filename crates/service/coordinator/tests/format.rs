@@ -45,6 +45,7 @@ fn no_record_changes_its_shape_unless_the_format_changes_its_number() {
         KeptRecord,
         Manifest,
         ProofRecord,
+        Resent,
         RunRecord,
         SpanningRecord,
         WorkerReceipt,

@@ -94,13 +94,15 @@ impl Ledger {
         super::Terms { is_unseen, .. }: super::Terms,
     ) -> Result<Id, ApiError> {
         let allowance = self.unarchived(tenant, batch)?.allowance;
-        self.make_room(tenant, batch, statement)?;
+        let is_promised = self.make_room(tenant, batch, statement)?;
+        let is_unseen = is_unseen || !is_promised;
         let (id, record) = (
             self.fresh_id(),
             UploadRecord { tenant: tenant.into(), batch, statement, allowance, is_unseen },
         );
         self.commit(vec![put(key::upload(id), &record)]);
-        self.uploads.insert(id, OpenUpload::new(self.now, record));
+        self.uploads.entry(id).or_insert(OpenUpload::new(self.now, record)).is_promised =
+            is_promised;
         Ok(id)
     }
 

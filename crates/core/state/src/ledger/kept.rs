@@ -12,7 +12,7 @@ use shardproof_protocol::{
 };
 use shardproof_writes::Write;
 
-use super::{Event, Ledger, submission::OpenUpload, tenant::conflict};
+use super::{Event, Ledger, Tenant, submission::OpenUpload, tenant::conflict};
 use crate::{
     records::{Cause, JobRecord, KeptRecord, Stage, Statement, UploadRecord, put},
     time::{SECOND, Time},
@@ -24,6 +24,10 @@ const KEPT_PER_TENANT: usize = 512;
 const GAP_PATIENCE: Time = 30 * SECOND;
 /// For so many bytes that are kept, one of the quota stays free, so that batches still have room.
 const KEPT_PER_FREE: u64 = 4;
+/// A full store gets so long to be collected, before kept witnesses make way.
+const ROOM_PATIENCE: Time = 10 * SECOND;
+/// Refusals that are further apart belong to two shortages.
+const LONGEST_SHORTAGE: Time = 3600 * SECOND;
 
 fn witnesses_of(job: &JobRecord) -> Option<KeptRecord> {
     let witness = job.witness.as_ref()?;
@@ -49,8 +53,11 @@ impl Ledger {
 
     /// Whether a job with this number would get no run of its own.
     pub(super) fn is_left_to_span(&self, name: &str, batch: u64) -> bool {
-        let spanning = self.tenants.get(name).map(|tenant| &tenant.spanning);
-        spanning.is_some_and(|it| it.mode == SpanMode::Only && batch >= it.next_batch)
+        self.tenants.get(name).is_some_and(|Tenant { spanning, resent, .. }| {
+            spanning.mode == SpanMode::Only
+                && batch >= spanning.next_batch
+                && !resent.0.contains(&batch)
+        })
     }
 
     pub(super) fn waits_for_span(&self, name: &str, batch: u64, job: &JobRecord) -> bool {
@@ -142,12 +149,32 @@ impl Ledger {
     /// a real batch was refused, and still would be.
     pub(super) fn is_full_after(&self, name: &str, batch: u64, statement: Statement) -> bool {
         if self.tenants[name].refused.is_some_and(|(at, it)| self.check_room(name, at, it).is_err())
+            || self.short_of_room.is_some_and(|since| self.now < since + 2 * ROOM_PATIENCE)
         {
             return true;
         }
         match self.is_left_to_span(name, batch + 1) {
             true => self.check_room(name, batch + 1, statement).is_err(),
             false => !self.has_room_to_keep(name, statement, 1),
+        }
+    }
+
+    /// A call has failed because the store is full. A span frees its witnesses only after it has
+    /// copied them, so if that goes on, the tenant that keeps the most loses the older half.
+    pub fn found_no_room(&mut self) {
+        let lasted = self.short_of_room.map(|since| self.now.saturating_sub(since));
+        if lasted.is_some_and(|it| it < ROOM_PATIENCE) {
+            return;
+        }
+        self.short_of_room = Some(self.now);
+        let keepers = self.tenants.iter().filter(|(_, tenant)| !tenant.kept.is_empty());
+        if lasted.is_some_and(|it| it < LONGEST_SHORTAGE)
+            && let Some((name, tenant)) = keepers.max_by_key(|(name, _)| self.kept_bytes(name))
+        {
+            let older = tenant.kept.keys().copied().take(tenant.kept.len().div_ceil(2));
+            let (name, batches) = (name.clone(), Vec::from_iter(older));
+            tracing::warn!(tenant = name, ?batches, "the store is full, so these are kept no more");
+            batches.into_iter().for_each(|batch| self.forget_kept(&name, batch));
         }
     }
 

@@ -37,7 +37,42 @@ struct Folder {
     granted_until: Time,
 }
 
+impl Litter {
+    /// Whether its folders but `own` are too many, or too large.
+    fn is_beyond(&self, most: u64, own: Folder) -> bool {
+        self.bytes - own.bytes > most
+            || self.blobs - own.blobs > BLOBS_PER_TENANT
+            || (own.blobs == 0 && self.folders.len() >= FOLDERS_PER_TENANT)
+    }
+}
+
 impl Ledger {
+    /// Whether no collection would make room for another blob.
+    pub(super) fn is_littered_for_good(&self, tenant: &str) -> bool {
+        let in_use = self.uploads_in_use();
+        self.is_littered_by(tenant, |id| in_use.contains(id))
+    }
+
+    fn is_littered_by(&self, tenant: &str, counts: impl Fn(&Id) -> bool) -> bool {
+        let mut part = Litter::default();
+        let all = self.litter.get(owner_of(tenant)).into_iter().flat_map(|it| &it.folders);
+        for (&id, &folder) in all.filter(|(id, _)| counts(id)) {
+            (part.bytes, part.blobs) = (part.bytes + folder.bytes, part.blobs + folder.blobs);
+            part.folders.insert(id, folder);
+        }
+        part.is_beyond(QUOTAS * self.quota(), Folder::default())
+    }
+
+    /// The first unpublished batch waits only for the collector, if its upload answers for no slice.
+    /// Few such uploads are open at once.
+    fn may_pass_litter(&self, tenant: &str, upload: Id) -> bool {
+        let record = self.uploads.get(&upload).map(|it| &it.record);
+        record.is_some_and(|it| it.is_unseen && it.batch == self.next_batch(tenant)) && {
+            let in_use = self.uploads_in_use();
+            !self.is_littered_by(tenant, |id| !in_use.contains(id))
+        }
+    }
+
     /// Counts a pack that is about to be stored, or to get a URL that lasts for so long.
     pub fn count_pack(
         &mut self,
@@ -63,15 +98,13 @@ impl Ledger {
         let litter = self.litter.entry(owner_of(tenant).into()).or_default();
         let own = litter.folders.get(&upload).copied().unwrap_or_default();
         let granted = own.granted + if url_life > 0 { bytes } else { 0 };
-        if litter.bytes - own.bytes > most
-            || granted > largest
-            || litter.blobs - own.blobs > BLOBS_PER_TENANT
-            || (own.blobs == 0 && litter.folders.len() >= FOLDERS_PER_TENANT)
+        if granted > largest || litter.is_beyond(most, own) && !self.may_pass_litter(tenant, upload)
         {
             let message =
                 "too many of the tenant's earlier uploads have yet to end or to be deleted";
             return Err(ApiError::new(ErrorCode::QueueFull, message).retry_after(1000));
         }
+        let litter = self.litter.entry(owner_of(tenant).into()).or_default();
         // We store each slice once, however often a write that fails is repeated.
         let bytes = bytes.min((largest + granted).saturating_sub(own.bytes));
         (litter.bytes, litter.blobs) = (litter.bytes + bytes, litter.blobs + 1);

@@ -139,6 +139,8 @@ pub struct Ledger {
     cell: u32,
     directory: Directory,
     short_of_workers: bool,
+    /// When the store was first found full, or kept witnesses last made way.
+    short_of_room: Option<Time>,
     expected_ends: BTreeMap<Id, Time>,
     unpaid: BTreeMap<String, Unpaid>,
     pauses: Pauses,
@@ -173,6 +175,7 @@ impl Ledger {
             cell: 0,
             directory,
             short_of_workers: false,
+            short_of_room: None,
             expected_ends: BTreeMap::new(),
             unpaid: BTreeMap::new(),
             pauses: Pauses::new(),

@@ -243,13 +243,14 @@ impl Ledger {
         self.check_uploads(tenant, new, |limit| limit)
     }
 
-    /// For one more upload.
+    /// For one more upload. Returns whether that may answer for its slices. If not, it can be
+    /// pushed out by a later one, so there is always room for it.
     pub(super) fn make_room(
         &mut self,
         tenant: &str,
         batch: u64,
         statement: Statement,
-    ) -> Result<(), ApiError> {
+    ) -> Result<bool, ApiError> {
         self.check_queue(tenant, batch)?;
         let bytes = self.room_for(tenant, statement);
         // Live jobs and leftovers will make room by themselves.
@@ -261,11 +262,15 @@ impl Ledger {
             ledger.check_storage(tenant, "this witness", bytes, code)?;
             ledger.check_uploads(tenant, statement, |limit| limit)
         };
+        let mut may_answer = true;
         if check(self).is_err() {
             self.abandon_leftovers(tenant, 0);
             // As with the queue, later batches must not keep out the one that they wait for.
             match batch == self.next_batch(tenant) {
-                true => self.check_uploads(tenant, statement, |limit| limit + limit / 2)?,
+                true => {
+                    let stretched = self.check_uploads(tenant, statement, |it| it + it / 2);
+                    may_answer = stretched.is_ok() && !self.is_littered_for_good(tenant);
+                }
                 false => check(self).inspect_err(|refusal| {
                     let comes_again = refusal.code.is_transient();
                     self.tenant(tenant).refused = comes_again.then_some((batch, statement));
@@ -277,7 +282,7 @@ impl Ledger {
         rivals.retain(|id| !self.uploads[id].is_promised);
         rivals.into_iter().rev().skip(UPLOADS_PER_BATCH - 1).for_each(|id| self.abandon(id));
         self.abandon_leftovers(tenant, LEFTOVER_UPLOADS);
-        Ok(())
+        Ok(may_answer)
     }
 
     fn abandon_leftovers(&mut self, tenant: &str, keep: usize) {

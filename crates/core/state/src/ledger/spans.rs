@@ -19,6 +19,7 @@ use shardproof_protocol::Id;
 use shardproof_protocol::api::{
     ApiError, ErrorCode, SpanMode, SpanRange, SpanSettings, owner_of, spans_of,
 };
+use shardproof_writes::Write;
 
 pub(super) use self::next::SpanRoom;
 pub use self::past::Unread;
@@ -26,7 +27,8 @@ use super::{Event, Ledger, Tenant};
 use crate::{
     proofs::Proved,
     records::{
-        Cause, JobRecord, KeptRecord, Reach, SpanPlan, SpanningRecord, Stage, Statement, put,
+        Cause, JobRecord, KeptRecord, Reach, Resent, SpanPlan, SpanningRecord, Stage, Statement,
+        put,
     },
 };
 
@@ -79,6 +81,12 @@ impl Ledger {
         if tenant.spanning.mode == mode {
             return;
         }
+        if (tenant.spanning.mode, mode) == (SpanMode::Only, SpanMode::Both)
+            && !std::mem::take(&mut tenant.resent).0.is_empty()
+        {
+            self.commit(vec![Write::Delete(Resent::key(name))]);
+        }
+        let tenant = self.tenant(name);
         let reach = tenant.spanning.reach();
         if tenant.spanning.mode == SpanMode::Off {
             let usual = match reach.batches {
@@ -237,7 +245,7 @@ impl Ledger {
             _ if job.is_some_and(|job| matches!(job.stage, Stage::Skipped)) => {
                 self.span_ended(name, span, None);
             }
-            // Nothing would take its place. If the archive has no room yet, a later tick skips it.
+            // Nothing would take its place.
             _ if is_off && job.is_some_and(has_failed) => drop(self.skip(&series, span)),
             _ => {
                 if let Some(plan) = plan.filter(is_proved).cloned() {

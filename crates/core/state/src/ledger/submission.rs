@@ -168,7 +168,8 @@ impl Ledger {
         }
         self.check_price(tenant, statement)?;
         self.check_pause(tenant, statement)?;
-        self.make_room(tenant, batch, statement)?;
+        let is_unseen = !self.make_room(tenant, batch, statement)? || is_unseen;
+        let record = UploadRecord { is_unseen, ..record };
         let id = self.fresh_id();
         let spec = self.spec(JobName { tenant: tenant.into(), batch, run: id }, statement, id)?;
         self.commit(vec![put(key::upload(id), &record)]);
@@ -197,11 +198,11 @@ impl Ledger {
         Ok(record)
     }
 
-    /// The tenant is about to be told that slices of this upload are durable.
-    pub fn promise(&mut self, tenant: &str, id: Id) -> Result<(), ApiError> {
-        self.open_upload(tenant, id)?;
-        self.uploads.entry(id).and_modify(|upload| upload.is_promised = true);
-        Ok(())
+    /// Whether the tenant may be told that slices of this upload are durable. If so, they now stay.
+    pub fn promise(&mut self, tenant: &str, id: Id) -> Result<bool, ApiError> {
+        let may_answer = !self.open_upload(tenant, id)?.record.is_unseen;
+        self.uploads.entry(id).and_modify(|upload| upload.is_promised |= may_answer);
+        Ok(may_answer)
     }
 
     fn open_upload(&self, tenant: &str, id: Id) -> Result<&OpenUpload, ApiError> {

@@ -14,8 +14,8 @@ use shardproof_protocol::{
 use super::KeySize;
 use crate::{
     records::{
-        CalculatorRecord, CircuitLife, Cut, JobRecord, KeptRecord, SpanningRecord, Statement,
-        TenantRecords,
+        CalculatorRecord, CircuitLife, Cut, JobRecord, KeptRecord, Resent, SpanningRecord,
+        Statement, TenantRecords,
     },
     time::Time,
 };
@@ -36,6 +36,7 @@ pub struct Tenant {
     pub jobs: BTreeMap<u64, JobRecord>,
     pub kept: BTreeMap<u64, KeptRecord>,
     pub spanning: SpanningRecord,
+    pub resent: Resent,
     /// No span can cover the batches from the spans' next up to this one. Each term finds that anew.
     pub passed_over: u64,
     /// The span that the store last had no room for.
@@ -59,6 +60,7 @@ impl Tenant {
             mut jobs,
             kept,
             spanning,
+            resent,
             floor,
             time_left,
             unreadable,
@@ -82,6 +84,7 @@ impl Tenant {
             jobs,
             kept,
             spanning,
+            resent,
             passed_over: 0,
             uncopied: None,
             refused: None,

@@ -83,7 +83,7 @@ pub struct UploadRecord {
     pub statement: Statement,
     /// How long the job may take once acknowledged.
     pub allowance: Time,
-    /// Whether nobody is told its id. Nobody could resume it, so it ends with its leader.
+    /// Whether nobody is told its id, or which slices it has. Nobody could resume it, so it ends with its leader.
     #[serde(deserialize_with = "none_at_the_end", skip_serializing_if = "std::ops::Not::not")]
     pub is_unseen: bool,
 }

@@ -10,7 +10,7 @@ use shardproof_writes::REBUILT;
 
 use super::{
     CalculatorRecord, CircuitLife, Convict, Cut, DoubtRecord, EntryRecord, FeedHead, JobRecord,
-    Journal, KeptRecord, SpanningRecord, Stored, UploadRecord, Verdicts, decode,
+    Journal, KeptRecord, Resent, SpanningRecord, Stored, UploadRecord, Verdicts, decode,
 };
 use crate::time::Time;
 
@@ -31,6 +31,8 @@ pub struct TenantRecords {
     pub kept: BTreeMap<u64, KeptRecord>,
     /// The default, if it has never asked for spans.
     pub spanning: SpanningRecord,
+    /// Empty, unless it had asked for spans before a restore.
+    pub resent: Resent,
     /// Its first batch that is not archived.
     pub floor: u64,
     /// For live runs, as last noted.
@@ -173,6 +175,8 @@ impl Records {
             ["life", _, _] => {}
             // Its batches get proofs of their own.
             ["kept", _, _] | ["spanning", _] => {}
+            // Its batches wait for their spans, as before the restore.
+            ["resent", _] => {}
             // It keeps its place in the feed, and fails when it is read.
             ["receipt", number] => {
                 let damaged = Stored::Lost(key.into());
@@ -205,6 +209,7 @@ impl Records {
                 self.tenant(tenant).kept.insert(batch.parse()?, decode(value)?);
             }
             ["spanning", tenant] => self.tenant(tenant).spanning = decode(value)?,
+            ["resent", tenant] => self.tenant(tenant).resent = decode(value)?,
             ["floor", tenant] => self.tenant(tenant).floor = decode(value)?,
             ["time-left", tenant] => self.tenant(tenant).time_left = decode(value)?,
             // Keys come in order, so the latest stays.

@@ -1,13 +1,16 @@
 //! What the ledger records of a tenant's spans. Each span is also a job, like any other.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 use shardproof_circuit::Digest;
 use shardproof_protocol::{
     Id,
     api::{SpanMode, SpanRange},
 };
+use shardproof_writes::Write;
 
-use super::{Statement, Stored, receipt::none_at_the_end};
+use super::{Statement, Stored, TenantRecords, put, receipt::none_at_the_end};
 use crate::time::Time;
 
 /// The witnesses of a batch, for its span. It is recorded once the batch has its own proof, since
@@ -95,5 +98,45 @@ impl SpanningRecord {
     /// Its key in the metadata store.
     pub fn key(tenant: &str) -> String {
         format!("spanning/{tenant}")
+    }
+}
+
+/// The batches that a restore may have lost, and that the tenant then sends again.
+///
+/// A rollup may have some of them, in spans that ended elsewhere than the new ones will. It can only
+/// go on with the batches' own proofs, so they get those even if the tenant wants only spans.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Resent(pub Range<u64>);
+
+impl Resent {
+    /// Nothing tells how many were lost. These are a day's, at one in 90 s.
+    const BATCHES: u64 = 1024;
+
+    /// Its key in the metadata store.
+    pub fn key(tenant: &str) -> String {
+        format!("resent/{tenant}")
+    }
+}
+
+impl TenantRecords {
+    /// What this tenant's spans need, if a restore goes on from these records and may have lost
+    /// later ones. The archive has its batches before `floor`.
+    pub fn spans_after_a_loss(&self, name: &str, floor: u64) -> Vec<Write> {
+        let (mut spanning, mut writes) = (self.spanning.clone(), Vec::new());
+        if !spanning.has_begun() {
+            return writes;
+        }
+        // A batch that has ended since may have been skipped, or given another statement.
+        let mut open = self.jobs.range(..floor).filter(|(_, job)| !job.is_final());
+        if let Some(SpanRange { first, last }) = spanning.plan.as_ref().map(SpanPlan::range)
+            && open.any(|(batch, _)| (first..=last).contains(batch))
+        {
+            spanning.set_plan(None);
+            writes.push(put(SpanningRecord::key(name), &spanning));
+        }
+        let planned = spanning.plan.map_or(0, |plan| plan.range().last + 1);
+        let known = self.jobs.keys().map(|batch| batch + 1).fold(floor, u64::max);
+        writes.push(put(Resent::key(name), &Resent(planned..known + Resent::BATCHES)));
+        writes
     }
 }

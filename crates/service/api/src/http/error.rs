@@ -1,9 +1,13 @@
 //! Every refusal is an [`ApiError`] in JSON, under the status that goes with its code.
 
 use axum::Json;
+use axum::extract::State;
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use shardproof_protocol::api::{ApiError, ErrorCode};
+
+use super::Api;
+use crate::intake::lacked_room;
 
 pub type Answer<T> = Result<T, Refused>;
 
@@ -40,8 +44,19 @@ impl IntoResponse for Refused {
         if status == StatusCode::UNAUTHORIZED {
             headers.insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
         }
+        response.extensions_mut().insert(self.0);
         response
     }
+}
+
+/// Tells the leader of each call that a full store has failed, since it may have room to give.
+pub async fn ask_for_room(State(api): State<Api>, response: Response) -> Response {
+    if response.extensions().get().is_some_and(lacked_room)
+        && let Ok(leader) = api.node.leader()
+    {
+        leader.found_no_room().await;
+    }
+    response
 }
 
 /// Rewrites the framework's own refusals (no such route, a bad parameter), which are plain text.

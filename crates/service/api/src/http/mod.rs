@@ -187,6 +187,7 @@ fn router(api: Api) -> Router {
         .merge(metrics::routes())
         .merge(auth::routes())
         .layer(middleware::map_response(error::give_a_code))
+        .layer(middleware::map_response_with_state(api.clone(), error::ask_for_room))
         .layer(middleware::from_fn_with_state(api.clone(), body::count_answer))
         .layer(middleware::from_fn_with_state(api.clone(), marks::exchange))
         .layer(middleware::from_fn_with_state(api.clone(), forward::if_asked))

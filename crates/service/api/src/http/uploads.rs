@@ -206,8 +206,7 @@ async fn confirm_pack(
     Bearer(token): Bearer,
     JsonBody(pack, _memory): JsonBody<Pack>,
 ) -> Answer<Json<Vec<SliceName>>> {
-    api.intake.upload(&tenant, id).await?.confirm_pack(&pack, token).await?;
-    Ok(Json(pack.slices))
+    Ok(Json(api.intake.upload(&tenant, id).await?.confirm_pack(&pack, token).await?))
 }
 
 /// Submit a batch whose slices are stored

@@ -226,6 +226,13 @@ pub fn store_error(error: impl std::fmt::Display) -> ApiError {
     ApiError::new(ErrorCode::Unavailable, format!("{error:#}")).retry_after(1000)
 }
 
+/// Whether a call has failed because a store or the leader's disk is full.
+pub fn lacked_room(error: &ApiError) -> bool {
+    let full = shardproof_store::Error::Full(String::new()).to_string();
+    error.code == ErrorCode::Unavailable
+        && [&full, "No space left on device"].iter().any(|it| error.message.contains(it))
+}
+
 fn unless_lost<T>(read: Result<T, shardproof_store::Error>) -> Result<Option<T>, ApiError> {
     match read {
         Err(error) if error.is_loss() => Ok(None),

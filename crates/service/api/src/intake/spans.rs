@@ -25,7 +25,7 @@ use shardproof_store::part_key;
 use shardproof_verifier::parse_public;
 
 use super::upload::Upload;
-use super::{Intake, bad_request, store_error, unless_lost};
+use super::{Intake, bad_request, lacked_room, store_error, unless_lost};
 
 const READS_AT_ONCE: usize = 8;
 
@@ -102,8 +102,7 @@ impl Intake {
         let fill = |upload| async move { copy(&upload, tenant, all).await };
         let job =
             self.fill_unseen(self.track(leader.clone(), &series, id, info), public, fill).await;
-        let full = shardproof_store::Error::Full(String::new()).to_string();
-        if job.as_ref().is_err_and(|error| error.message.contains(&full)) {
+        if job.as_ref().is_err_and(lacked_room) {
             leader.copy_found_no_room(tenant).await?;
             // The same call would never succeed, since only a span frees its batches' room.
             let why = "the store has no room for a span of so many batches; read /v1/spans again";

@@ -1,5 +1,6 @@
 //! `shardproof span`, and what the service keeps for it.
 
+mod full_bucket;
 mod going_on;
 
 use std::fs;

@@ -44,14 +44,9 @@ async fn the_rest_of_a_span_is_posted_batch_by_batch_and_then_spans_go_on() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
 async fn so_it_is_if_batches_have_no_proofs_of_their_own() {
     let rig = restored(SpanMode::Only, &[1]).await;
-    span(&rig, &[3]).await;
-    let relay = rig.relay("relay", 1, "--spans --confirmations 1 --until 2");
-    eventually("it ends", async || !relay.is_running()).await;
-    assert!(
-        rig.anvil.accepted().await.len() > 1,
-        "known issue: the rest of the span is not posted"
-    );
+    span(&rig, &[3, 7]).await;
+    rig.run(0, "--spans --until 4").await;
+    rig.expect(&[1, 2, 3, 7]).await;
 }

@@ -67,6 +67,11 @@ impl Leader {
         self.note(tenant, Ledger::copy_found_no_room).await
     }
 
+    /// See [`Ledger::found_no_room`].
+    pub async fn found_no_room(&self) {
+        self.tell(|driver| driver.core.ledger(Ledger::found_no_room)).await;
+    }
+
     /// See [`Ledger::lose_witness`].
     pub async fn lose_witness(&self, tenant: &str, batch: u64, upload: Id) -> Result<()> {
         self.note(tenant, move |l, t| l.lose_witness(t, batch, upload)).await

@@ -70,11 +70,12 @@ impl Leader {
 
     /// Comes before any answer about an upload. It shows that we still led after its slices were
     /// stored or listed, so no successor has stored others unseen, and each will find these.
-    pub async fn confirm_upload(&self, tenant: &str, id: Id, has_slices: bool) -> Result<()> {
+    /// Returns whether the answer may name those slices.
+    pub async fn confirm_upload(&self, tenant: &str, id: Id, has_slices: bool) -> Result<bool> {
         let tenant = tenant.to_owned();
         let confirm = move |l: &mut Ledger| match has_slices {
             true => l.promise(&tenant, id),
-            false => l.upload(&tenant, id).map(drop),
+            false => l.upload(&tenant, id).and(Ok(true)),
         };
         self.call(|core| core.ledger(confirm)).await?
     }

@@ -137,6 +137,9 @@ fn a_tenant_is_held_back_while_its_archive_lags() {
     let mut skip = |batch| core.ledger(|l| l.skip("tenant", batch));
     let held = (0..2000).find(|&batch| skip(batch).is_err()).expect("it was never held back");
     assert_eq!(skip(held).unwrap_err().code, ErrorCode::QueueFull);
+    // The first unpublished batch was skipped all the same.
+    assert_eq!(core.ledger(|l| l.next_batch("tenant")), held - 1);
+    let mut skip = |batch| core.ledger(|l| l.skip("tenant", batch));
     // Neither a call that is repeated nor another tenant has to wait.
     skip(held - 1).unwrap();
     core.ledger(|l| l.skip("other", 0)).unwrap();
@@ -167,7 +170,7 @@ fn the_first_unpublished_batch_is_let_in_however_far_the_receipts_of_proofs_lag(
 /// Opens an upload, is told that a slice of it is durable, and skips its batch.
 fn leave_over(core: &mut Core, cut: &Fixture, batch: u64) -> Result<Id, ApiError> {
     let upload = try_open(core, cut, batch)?;
-    core.ledger(|l| l.promise("tenant", upload).and_then(|()| l.skip("tenant", batch))).unwrap();
+    core.ledger(|l| l.promise("tenant", upload).and_then(|_| l.skip("tenant", batch))).unwrap();
     Ok(upload)
 }
 
@@ -186,7 +189,7 @@ fn a_tenants_uploads_are_bounded_and_later_batches_are_held_back_first() {
     let (mut core, cut) = core_with_a_circuit();
     let mut leave = |batch| {
         let upload = try_open(&mut core, &cut, batch).ok()?;
-        core.ledger(|l| l.promise("tenant", upload)).ok().map(|()| upload)
+        core.ledger(|l| l.promise("tenant", upload)).unwrap().then_some(upload)
     };
     let [later, first] = [1, 0].map(|batch| Vec::from_iter((0..2000).map_while(|_| leave(batch))));
     assert_eq!([later.len(), first.len()], [1024, 512]);
@@ -195,14 +198,28 @@ fn a_tenants_uploads_are_bounded_and_later_batches_are_held_back_first() {
     open(&mut core, &cut, 1);
 }
 
-/// Slices that were answered for must stay, and the metadata store must not fill.
+/// Slices that were answered for must stay, and neither store may fill.
 #[test]
-#[should_panic(expected = "known issue")]
 fn the_first_batch_is_let_in_however_many_uploads_it_has_left() {
-    let (mut core, cut) = core_with_a_circuit();
-    for _ in 0..2000 {
-        let upload = try_open(&mut core, &cut, 0).expect("known issue: it is refused");
-        core.ledger(|l| l.promise("tenant", upload)).unwrap();
+    let small = Limits { storage_quota_mib: 16 << 10, ..Limits::default() };
+    let few = (huge(), small, 3 << 30, 11);
+    for (cut, limits, bytes, most) in [few, (core_with_a_circuit().1, <_>::default(), 1, 1536)] {
+        let (mut core, mut answered) =
+            (core_with(Policy { limits, ..Policy::default() }, &cut), Vec::new());
+        for _ in 0..most + 50 {
+            let upload = open(&mut core, &cut, 0);
+            core.ledger(|l| l.collected(&BTreeSet::new()));
+            core.ledger(|l| l.count_pack("tenant", upload, bytes, 0)).unwrap();
+            answered
+                .extend(core.ledger(|l| l.promise("tenant", upload)).unwrap().then_some(upload));
+        }
+        assert_eq!((answered.len(), core.keep().uploads.len()), (most, most + 3));
+        submit(&mut core, &cut, 0);
+        assert!(core.ledger(|l| answered.iter().all(|&id| l.wants(id))));
+        let mut store = Store::default();
+        store.follow(&mut core);
+        let uploads = store.elect(0, &cut).unwrap().ledger(|l| l.open_uploads("tenant"));
+        assert_eq!(uploads.len(), most);
     }
 }
 

@@ -68,6 +68,20 @@ async fn only_the_witness_that_made_a_proof_is_kept() {
     assert_eq!((next, Vec::from_iter(state.ready.iter().map(|it| it.batch))), (2, vec![0]));
 }
 
+#[tokio::test]
+async fn kept_witnesses_make_way_only_if_the_store_stays_full() {
+    let mut service = Service::start(4).await;
+    let both = SpanSettings { mode: SpanMode::Both, from: None };
+    service.core.ledger(|l| l.set_spans(TENANT, both));
+    service.run(5 * SECOND, truth).await;
+    let refuse_at = |seconds: Time| {
+        service.core.at(seconds * SECOND).ledger(Ledger::found_no_room);
+        service.core.ledger(|l| l.spanning(TENANT))
+    };
+    let states = [10, 19, 9000, 9010].map(refuse_at).map(|it| (it.ready.len(), it.is_full));
+    assert_eq!(states, [(1, true), (1, true), (1, true), (0, false)]);
+}
+
 #[test]
 fn batches_behind_a_failed_one_get_runs_before_their_deadlines() {
     let mut desk = Desk::only_spans(Limits::default());

@@ -5,6 +5,7 @@ use std::fs;
 use super::powers;
 use crate::bad_input::r1cs;
 use crate::service::{SMALL, Service, Shape};
+use shardproof_coordinator::records::{CircuitLife, encode};
 use shardproof_prover::Scheme;
 
 impl Service {
@@ -32,6 +33,24 @@ async fn another_registration_of_the_file_changes_no_key() {
     service.register_as_keygen("--witnesses 4");
     service.alice.retire(first.parse().unwrap()).await.unwrap();
     assert_eq!(service.register_as_keygen("--witnesses 8"), first);
+}
+
+/// Its records are those of a tenant who has deployed the key that this command gave before the upgrade.
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn nor_does_one_from_before_format_9() {
+    let shape = Shape { log_gates: 12, scheme: Scheme::Powers, workers: 0, ..SMALL };
+    let service = Service::start(shape).await;
+    service.file("file.r1cs", &powers(20));
+    let earlier = service.register_as_keygen("--layout least-gas");
+    let (stopped, life) =
+        (service.stop().await, CircuitLife::key("alice", earlier.parse().unwrap()));
+    stopped.forge(&life, encode(&CircuitLife::INHERITED)).await;
+    stopped.start().await;
+    service.register_as_keygen("--witnesses 4 --layout quintic");
+    let to = format!("--url {} --token {}", service.cluster.urls()[0], service.token("alice"));
+    let info = service.folder.run(0, &format!("register --circuit file.r1cs --witnesses 8 {to}"));
+    assert!(info["id"] != *earlier, "known issue: the earlier key is kept");
 }
 
 #[tokio::test]

@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 use std::fs;
+use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use shardproof_client::{Client, ClientConfig, Slicing};
@@ -9,9 +10,10 @@ use shardproof_lab::cluster::Role;
 use shardproof_protocol::api::{SEEN, SpanMode, SpanSettings};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::time::timeout;
 
 use crate::imitation::summing;
-use crate::service::{SMALL, Service, Shape, by, eventually};
+use crate::service::{SMALL, Service, Shape, by, eventually, names};
 
 const IDLE: Shape = Shape { workers: 0, ..SMALL };
 
@@ -65,8 +67,29 @@ async fn a_try_that_arrives_late_changes_no_setting() {
 }
 
 #[tokio::test]
-async fn a_registration_waits_for_the_room_that_live_jobs_will_make() {
+async fn the_first_batch_is_proved_though_leftover_uploads_hold_twice_the_quota() {
     let service = Service::start(Shape { flags: "--storage-quota-mib 1", ..IDLE }).await;
+    let (slices, mut answered) = (service.slices(&service.witness(9)).await, Vec::new());
+    loop {
+        let upload = service.open(0, 9).await;
+        if service.put_slices(&upload, &slices).await.ok() != names(&slices) {
+            break;
+        }
+        answered.push(upload);
+    }
+    service.cluster.fleet.add(vec![Role::Worker]).unwrap();
+    for (batch, slicing) in (0..).zip(Slicing::ALL) {
+        let witness = service.witness(batch);
+        service.alice.submit(service.circuit, batch, &witness, by(slicing)).await.unwrap();
+        service.proved(batch, batch).await;
+    }
+    for upload in answered {
+        assert_eq!(service.get("alice", &upload).await.ok()["slices"], names(&slices));
+    }
+}
+
+async fn full_of_live_jobs(flags: &'static str) -> Service {
+    let service = Service::start(Shape { flags, ..IDLE }).await;
     let (hasty, mut batch) = (service.impatient("alice"), 0);
     while hasty
         .submit(service.circuit, batch, &service.witness(batch), <_>::default())
@@ -75,6 +98,21 @@ async fn a_registration_waits_for_the_room_that_live_jobs_will_make() {
     {
         batch += 1;
     }
+    service
+}
+
+#[tokio::test]
+async fn a_registration_waits_for_room_no_longer_than_an_upload_lasts() {
+    let service = full_of_live_jobs("--storage-quota-mib 1 --upload-expiry 3").await;
+    let file = service.folder.path("circuit");
+    let ended = timeout(Duration::from_secs(120), service.alice.register(&file, Some(128), |_| {}));
+    let refusal = ended.await.expect("it still waits").unwrap_err();
+    assert!(refusal.to_string().contains("--storage-quota-mib"), "{refusal}");
+}
+
+#[tokio::test]
+async fn a_registration_waits_for_the_room_that_live_jobs_will_make() {
+    let service = full_of_live_jobs("--storage-quota-mib 1").await;
     let file = service.folder.path("circuit");
     let work = async {
         let log = service.cluster.coordinators[0].process.log();
