@@ -26,6 +26,6 @@ The roofline is the gateway's own budget of 2,000 handshakes a second, and the q
 
 **Cost.** With open admission, a flood can now open eight times as many sessions, and hold eight times as many. With long hellos it kept the core 20% busy, so the entries of all hellos are held to their former rate, and it now takes 4%. A flood that holds every shelter leaves newcomers half as many places.
 
-**Still open.** A worker's connection for fetching is a stranger too. When a circuit was registered just after 10,000 had joined, many first fetches failed, and the first job had not ended a minute later. That was on eight busy cores, and with the old scheduler.
+A worker's connection for fetching [had the same trouble](fetch-is-a-stranger.md).
 
 **Tests.** `some_of_a_crowd_have_time_to_log_in_and_keep_no_newcomer_out` in the coordinator's `connection_limits.rs`, and the worker's `backoff.rs`.

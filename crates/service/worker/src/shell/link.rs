@@ -162,7 +162,7 @@ async fn link(
     };
     last_trouble.clear();
     let (ended, why) = oneshot::channel();
-    let relay = Arc::new(Relay::new(dialer.clone()));
+    let relay = Arc::new(Relay::new(dialer.clone(), Some(line.clone())));
     let mark = Arc::new(LatestMark::open(None));
     let session = Session {
         cell,

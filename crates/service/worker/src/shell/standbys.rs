@@ -36,7 +36,7 @@ impl Standbys {
     pub fn new(dialers: Vec<Arc<Dialer>>) -> Self {
         let standby = |dialer| {
             Arc::new(Standby {
-                relay: Relay::new(dialer),
+                relay: Relay::new(dialer, None),
                 is_resting: false.into(),
                 rests: 0.into(),
             })

@@ -252,3 +252,24 @@ async fn an_order_with_bare_sources_grants_its_keys_and_only_the_slices_that_wer
     })
     .await;
 }
+
+/// So it is when a whole fleet dials at once, and each connection pushes out an earlier one.
+#[tokio::test]
+async fn a_worker_that_gets_no_second_connection_fetches_over_its_session() {
+    patiently(async {
+        let site = Site::new();
+        let mut coordinator = Coordinator::start(site.open_admission()).await;
+        let door = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("https://{}", door.local_addr().unwrap());
+        let gateway = std::mem::replace(&mut coordinator.url, url).replace("https://", "");
+        tokio::spawn(async move {
+            let mut first = door.accept().await?.0;
+            drop(door);
+            let mut onward = tokio::net::TcpStream::connect(gateway).await?;
+            tokio::io::copy_bidirectional(&mut first, &mut onward).await
+        });
+        let (mut joins, _worker) = (coordinator.lead(1), site.worker(&[&coordinator]));
+        joins.recv().await.unwrap().expect_truth(&wires(0)).await;
+    })
+    .await;
+}
