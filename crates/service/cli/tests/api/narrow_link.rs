@@ -85,6 +85,25 @@ async fn a_first_batch_waits_for_no_shards_and_direct_ones_spare_the_link_to_the
     assert!(some < all, "{some} of {all} MiB passed through the leader");
 }
 
+/// A store that syncs may be slow. The client then goes around it, but not before a full pack has
+/// had six seconds.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn direct_batches_spare_that_link_on_replicated_stores_that_sync_too() {
+    let service = Service::start(Shape { coordinators: 3, ..LARGE }).await;
+    let link = link(&service).await;
+    let submit = async |batch, slicing| {
+        let (witness, before, start) = (service.witness(batch), link.carried()[0], Instant::now());
+        service.alice.submit(service.circuit, batch, &witness, by(slicing)).await.unwrap();
+        ((link.carried()[0] - before) >> 20, start.elapsed())
+    };
+    let ((all, _), (some, took)) =
+        (submit(0, Slicing::Client).await, submit(1, Slicing::Direct).await);
+    assert!(
+        some < all || took.as_secs() >= 6,
+        "{some} of {all} MiB passed through the leader in {took:?}"
+    );
+}
+
 /// The first is for a witness that carries too much, and the second for a leader with a small disk.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_witness_that_the_leader_will_not_slice_is_sliced_in_the_client() {
