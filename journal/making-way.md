@@ -34,4 +34,4 @@ An independent test of this rule found three faults.
 - A leader that lags but is not starved spends up to 5% of a core on measuring. While it pleads, each coordinator spends up to 20%.
 - An earlier version makes no offer, so the rule begins once two coordinators are upgraded.
 
-**What is left.** The simulator has no gateway, and so does not run this rule. The two older rules for silent workers therefore stay, and they ask no standby.
+Two older rules asked no standby, and [are gone](bugs/silent-fleet-causes-elections.md).

@@ -11,6 +11,4 @@ For the backstop, 0.2 s of each stall still count, so a leader that keeps stalli
 
 **Cost.** The bound on waiting grows by the time for which the leader stands still.
 
-**Not done.** A starved cell still lends and borrows workers, until it [makes way](../making-way.md).
-
 **Tests.** The scheduler's `tests/fleet/stalls.rs`.

@@ -10,4 +10,4 @@
 
 **Cost.** A leader that was cut off while idle makes way eight seconds after its next job, and not at once.
 
-**Test.** `it_is_deserted_only_once_a_job_has_waited_through_the_silence` in the scheduler's `tests/fleet/stalls.rs`.
+That rule and its test [have since gone](silent-fleet-causes-elections.md). A leader now makes way only for a standby that hears more workers.

@@ -10,6 +10,6 @@
 
 **Cost.** A strained bucket may serve more slices, for copies to holders. We have not measured that on real processes.
 
-**What is left.** If no honest worker has a chunk's keys, its wait is still eightfold under strain. The simulator checks only that slower schedule.
+That eighth [has since gone too](../one-brake-for-keys.md).
 
 **Test.** `workers_who_fetch_nothing_put_off_no_copy_to_one_who_has_the_keys` in the scheduler's `tests/fleet/keys.rs`.

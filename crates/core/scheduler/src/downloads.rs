@@ -16,7 +16,7 @@ use shardproof_accountable::Address;
 use crate::{
     Acceptable, Key, SECOND, Scheduler, Time,
     runs::Reason,
-    tuning::{AWAITING, BUDGET_A_WORKER, HALF_LIFE, LEAST_BUDGET, LINGERING, THRIFT},
+    tuning::{AWAITING, BUDGET_A_WORKER, HALF_LIFE, LEAST_BUDGET, LINGERING, STANDSTILL, THRIFT},
     worker::{Owed, Worker, short},
 };
 
@@ -42,6 +42,8 @@ pub struct Downloads {
     workers: BTreeMap<Address, Awaited>,
     bytes: u64,
     thrifty_until: Time,
+    /// Each key that arrives puts this off by its time on the worst acceptable link.
+    moving_until: Time,
     /// Workers whose requests have waited longer for keys than the operator accepts, each with when
     /// that is forgotten. Strangers count only while nobody is proven.
     laggards: BTreeMap<Address, Time>,
@@ -83,6 +85,9 @@ impl Scheduler {
     /// The worker will fetch those of the keys that it lacks. Returns the bytes that this adds.
     pub(crate) fn await_keys(&mut self, address: Address, keys: &[Key]) -> u64 {
         let (worker, before) = (&self.fleet.workers[&address], self.downloads.bytes);
+        if before == 0 {
+            self.downloads.moving_until = self.now + STANDSTILL;
+        }
         for key in keys.iter().filter(|key| !worker.holds(key)) {
             let awaited = self.downloads.workers.entry(address).or_default();
             if awaited.keys.is_empty() {
@@ -128,10 +133,15 @@ impl Scheduler {
     }
 
     pub(crate) fn key_arrived(&mut self, address: Address, key: u64) {
-        let Downloads { workers, bytes, .. } = &mut self.downloads;
+        let is_believed = self.is_believed(&address);
+        let Downloads { workers, bytes, moving_until, .. } = &mut self.downloads;
         let Some(awaited) = workers.get_mut(&address) else { return };
         let Some(size) = awaited.keys.remove(&key) else { return };
         *bytes -= size;
+        if is_believed {
+            let time = size * SECOND / self.tuning.acceptable.link_bytes_per_s;
+            *moving_until = (self.now.max(*moving_until) + time).min(self.now + STANDSTILL);
+        }
         let worker = &self.fleet.workers[&address];
         let goes_on = worker.prefetch.has_order() || worker.is_awaited();
         awaited.until = self.now + if goes_on { AWAITING } else { LINGERING };
@@ -161,13 +171,22 @@ impl Scheduler {
             *thrifty_until = self.now + THRIFT;
         }
         let overdue = self.downloads.workers.iter().filter(|(_, it)| self.now > it.due);
-        let counts =
-            |it: &Address| !self.fleet.has_proven() || self.fleet.standing.proven.contains_key(it);
-        let lags = |it: &Address| counts(it) && self.lacks_keys(&self.fleet.workers[it]);
+        let lags = |it: &Address| self.is_believed(it) && self.lacks_keys(&self.fleet.workers[it]);
         let overdue = overdue.filter(|(address, _)| lags(address));
         let overdue = Vec::from_iter(overdue.map(|(address, _)| (*address, self.now + HALF_LIFE)));
-        self.downloads.laggards.extend(overdue);
-        self.downloads.laggards.retain(|address, until| self.now < *until && counts(address));
+        let mut laggards = core::mem::take(&mut self.downloads.laggards);
+        laggards.extend(overdue);
+        laggards.retain(|address, until| self.now < *until && self.is_believed(address));
+        self.downloads.laggards = laggards;
+    }
+
+    fn is_believed(&self, worker: &Address) -> bool {
+        !self.fleet.has_proven() || self.fleet.standing.proven.contains_key(worker)
+    }
+
+    /// Whether all downloads together keep up with one link.
+    pub(crate) fn are_keys_arriving(&self) -> bool {
+        self.now <= self.downloads.moving_until || self.downloads.bytes == 0
     }
 
     /// Whether the budget applies. A lone job's downloads delay nobody else.
@@ -179,7 +198,6 @@ impl Scheduler {
     pub(crate) fn spent(&self, more: u64) -> f64 {
         let budget =
             LEAST_BUDGET.max(BUDGET_A_WORKER * self.fleet.census.pool_size(usize::MAX) as u64);
-        let budget = budget >> self.budget_halvings();
         if self.is_thrifty() { (self.downloads.bytes + more) as f64 / budget as f64 } else { 0.0 }
     }
 

@@ -1,15 +1,12 @@
 //! Whether the bucket has more to do than it can.
 //!
 //! Every barrier waits for a mark, so marks show it first. Uploads, keys and further runs would then
-//! take the bucket from the runs that are under way, and no proof would come. So all three are
-//! held back, and let go by degrees.
+//! take the bucket from the runs that are under way, and no proof would come. So uploads and runs
+//! are held back, and let go by degrees. Keys come from the coordinators' disks meanwhile.
 
 use crate::{
     Scheduler, Time,
-    tuning::{
-        BUDGET_EASING, BUDGET_HALVINGS, EASING, EASINGS, LONGEST_STRAIN, RUNS_A_TENANT, SLOW_MARK,
-        UPLOADS_AHEAD,
-    },
+    tuning::{EASING, EASINGS, LONGEST_STRAIN, RUNS_A_TENANT, SLOW_MARK, SPARING, UPLOADS_AHEAD},
 };
 
 #[derive(Default)]
@@ -51,9 +48,10 @@ impl Scheduler {
         Some(self.since_strain()? / EASING).filter(|&it| it < EASINGS)
     }
 
-    /// Keys that have been ordered cannot be called back, so their budget returns more slowly.
-    pub(crate) fn budget_halvings(&self) -> u64 {
-        self.since_strain().map_or(0, |it| BUDGET_HALVINGS.saturating_sub(it / BUDGET_EASING))
+    /// Whether workers should fetch their keys from coordinators. A download cannot be called back,
+    /// so this lasts longer than the other limits.
+    pub fn spares_bucket(&self) -> bool {
+        self.since_strain().is_some_and(|it| it < SPARING)
     }
 
     fn since_strain(&self) -> Option<Time> {

@@ -2,6 +2,7 @@
 //! whose keys few have would queue at those few. Either way its requests grow overdue, and are copied
 //! to yet more workers without keys. So on a shared fleet such a run waits while its keys are fetched,
 //! within the [budget](crate::downloads). As in the queue, it waits only behind an earlier turn.
+//! And only while the store is seen to be at work, since workers who fetch nothing spend the budget too.
 
 use alloc::vec::Vec;
 
@@ -30,7 +31,8 @@ impl Scheduler {
     fn warm(&mut self, id: Id) -> bool {
         let run = &self.runs[&id];
         let may_wait = !self.admission.is_first(id) && self.now <= run.moved_at + WARMING;
-        if !self.is_thrifty() || run.barrier > 0 || !may_wait {
+        let is_store_at_work = self.are_keys_arriving() || self.is_strained();
+        if !self.is_thrifty() || run.barrier > 0 || !may_wait || !is_store_at_work {
             return false;
         }
         let (cut, keys) = (run.workload.keys.cut, &run.workload.keys.chunks);

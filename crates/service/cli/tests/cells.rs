@@ -255,6 +255,32 @@ async fn workers_that_cannot_reach_a_coordinator_serve_its_cell_under_another() 
 }
 
 #[tokio::test]
+async fn a_coordinator_that_no_worker_reaches_is_handed_no_cell() {
+    let service =
+        Service::start(2, |plan| (plan.coordinators, plan.cells, plan.cuttable) = (2, 2, true))
+            .await;
+    let [sound, deaf] = &service.cluster.coordinators[..] else { unreachable!() };
+    service.spread_over(2).await;
+    deaf.process.kill();
+    let terms = async || {
+        let cells: Vec<CellStatus> = service.get("/v1/cells").await;
+        let is_alone = cells.iter().all(|it| it.leader.as_ref() == Some(&sound.api));
+        is_alone.then_some(())
+    };
+    until("one leader of both", terms).await;
+    await_workers(&service.operator, 2).await.unwrap();
+    deaf.from_workers.as_ref().unwrap().cut(Cut::Both);
+    let handovers =
+        || std::fs::read_to_string(sound.process.log()).unwrap().matches("fewer cells").count();
+    let before = handovers();
+    deaf.process.restart().unwrap();
+    tokio::time::sleep(std::time::Duration::from_secs(30)).await;
+    assert_eq!(handovers(), before);
+    deaf.from_workers.as_ref().unwrap().cut(Cut::Nothing);
+    service.spread_over(2).await;
+}
+
+#[tokio::test]
 async fn a_lent_worker_keeps_its_standing() {
     let service = Service::start(4, |_| ()).await;
     let tenant = service.tenant(TENANTS[0]).await;

@@ -27,6 +27,7 @@ pub struct Limits {
 struct Connection {
     evicted: CancellationToken,
     protected_until: Instant,
+    heard: Arc<Mutex<Instant>>,
 }
 
 /// Connections by whose they are, and then by order of arrival. No group is empty.
@@ -48,6 +49,7 @@ pub struct Pass<Member: Ord> {
     number: u64,
     network: IpAddr,
     member: OnceLock<Member>,
+    heard: Arc<Mutex<Instant>>,
     /// The connection must close when this is cancelled.
     pub evicted: CancellationToken,
 }
@@ -65,7 +67,9 @@ impl<Member: Ord> Limiter<Member> {
         *arrivals += 1;
         let (number, network, evicted) = (*arrivals, network(peer), CancellationToken::new());
         let now = Instant::now();
-        let connection = Connection { evicted: evicted.clone(), protected_until: now };
+        let heard = Arc::new(Mutex::new(now));
+        let connection =
+            Connection { evicted: evicted.clone(), protected_until: now, heard: heard.clone() };
         strangers.entry(network).or_default().insert(number, connection);
         if strangers.values().map(BTreeMap::len).sum::<usize>() > limits.strangers {
             let oldest = strangers.iter().filter_map(|(&network, own)| {
@@ -76,12 +80,21 @@ impl<Member: Ord> Limiter<Member> {
                 remove(strangers, &network, oldest).inspect(|gone| gone.evicted.cancel());
             }
         }
-        Pass { limiter: Self(self.0.clone()), number, network, member: OnceLock::new(), evicted }
+        Pass {
+            limiter: Self(self.0.clone()),
+            number,
+            network,
+            member: OnceLock::new(),
+            heard,
+            evicted,
+        }
     }
 
-    /// How many are logged in.
-    pub fn members(&self) -> usize {
-        self.inside().members.len()
+    /// How many are logged in, and have been [heard](Pass::hear) `within` so long.
+    pub fn members(&self, within: Duration) -> usize {
+        let is_heard =
+            |it: &Connection| it.heard.lock().expect("no holder panics").elapsed() < within;
+        self.inside().members.values().filter(|own| own.values().any(is_heard)).count()
     }
 
     fn inside(&self) -> MutexGuard<'_, Inside<Member>> {
@@ -107,6 +120,11 @@ impl<Member: Ord + Clone> Pass<Member> {
             self.member.get_or_init(|| member.clone());
         }
         self.member.get() == Some(member)
+    }
+
+    /// Bytes have come on this connection.
+    pub fn hear(&self) {
+        *self.heard.lock().expect("no holder panics") = Instant::now();
     }
 
     /// No newcomer takes this stranger's place for `time`, unless half of the places are sheltered

@@ -21,6 +21,11 @@ pub trait Host: Send + Sync {
     /// Starts `work` where it holds up no async task. `cost` is a guess at its time on one core.
     fn spawn_blocking(&self, cost: Duration, work: Work);
 
+    /// Whether it runs in real time, so that a lack of CPU can be measured.
+    fn is_real(&self) -> bool {
+        true
+    }
+
     /// Waiting commits are made as one, up to this many writes. A crash can fall only between groups.
     fn group_writes(&self) -> usize {
         shardproof_store::MAX_WRITES

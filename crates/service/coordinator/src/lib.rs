@@ -20,7 +20,7 @@ mod node;
 pub mod opening;
 pub mod payroll;
 pub mod registrations;
-mod relief;
+pub mod relief;
 pub mod reloading;
 mod restore;
 mod shard_prefetch;

@@ -3,7 +3,7 @@
 //! comparison with the standbys can tell that, [`crate::relief`] decides.
 
 use std::sync::Mutex;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use shardproof_store::{Blobs, Error, Metadata};
@@ -19,6 +19,8 @@ const PERIOD: Duration = Duration::from_millis(500);
 const HEARING: Duration = Duration::from_secs(4);
 /// For this long, having made way for a handicap doubles the patience with the next.
 const MEMORY: Duration = Duration::from_secs(3600);
+/// So that a healthy standby still takes over well within a batch's time.
+const MOST_DOUBLINGS: u32 = 2;
 /// For this long, one that has made way asks for no more cells.
 const MODESTY: Duration = Duration::from_secs(600);
 /// Trouble that lasts is logged again so often.
@@ -31,8 +33,10 @@ pub struct Vitals {
     pub disk_full: AtomicBool,
     /// Why the blob store did not answer the latest question.
     pub blob_trouble: watch::Sender<Option<Error>>,
-    /// Its cell has jobs and no worker, though other cells have some to spare.
-    pub(crate) is_shunned: AtomicBool,
+    /// How many its gateway hears.
+    pub workers: AtomicUsize,
+    /// It leads, has jobs, and is starved of CPU.
+    pub(crate) lacks_cpu: AtomicBool,
     /// A bit for each cell whose notices this coordinator has been unable to read for a while.
     pub(crate) unread_cells: AtomicU64,
     /// The leader cannot serve, and this standby would do no better.
@@ -40,54 +44,67 @@ pub struct Vitals {
     /// The leader cannot serve, so this standby must know whether it could.
     pub hears_pleas: AtomicBool,
     relieved: Notify,
-    /// When it last made way for a handicap that shows only while it leads.
-    failed_at: Mutex<Option<Instant>>,
-    made_way: Mutex<Vec<Instant>>,
+    /// When it made way for a handicap that shows only while it leads,
+    failed: Lately,
+    /// and for any reason.
+    made_way: Lately,
+}
+
+/// The moments of an event, within the [`MEMORY`].
+#[derive(Default)]
+struct Lately(Mutex<Vec<Instant>>);
+
+impl Lately {
+    fn note(&self) {
+        let mut all = self.0.lock().expect("no holder panics");
+        all.retain(|at| at.elapsed() < MEMORY);
+        all.push(Instant::now());
+    }
+
+    fn within(&self, time: Duration) -> u32 {
+        self.0.lock().expect("no holder panics").iter().filter(|at| at.elapsed() < time).count()
+            as u32
+    }
 }
 
 impl Vitals {
     pub(crate) fn has_made_way(&self) -> bool {
-        self.made_way
-            .lock()
-            .expect("no holder panics")
-            .last()
-            .is_some_and(|at| at.elapsed() < MODESTY)
+        self.made_way.within(MODESTY) > 0
     }
 
     /// Within the [`MEMORY`].
     pub(crate) fn ways_made(&self) -> u32 {
-        let made_way = self.made_way.lock().expect("no holder panics");
-        made_way.iter().filter(|at| at.elapsed() < MEMORY).count() as u32
+        self.made_way.within(MEMORY)
     }
 
     /// Whether it may well serve nobody if it leads, as when no tenant reaches it.
     pub(crate) fn has_failed_to_serve(&self) -> bool {
-        self.failed_at.lock().expect("no holder panics").is_some_and(|at| at.elapsed() < MEMORY)
+        self.failed.within(MEMORY) > 0
+    }
+
+    /// Whether it should ask no sound leader for a cell.
+    pub(crate) fn has_a_handicap(&self) -> bool {
+        self.has_made_way() || self.has_failed_to_serve() || self.disk_full.load(Relaxed)
     }
 
     /// Ends the term, since a standby can do what this leader cannot.
     pub(crate) fn make_way(&self) {
-        self.note_making_way();
+        self.made_way.note();
         self.relieved.notify_waiters();
     }
 
-    fn note_making_way(&self) {
-        let mut made_way = self.made_way.lock().expect("no holder panics");
-        made_way.retain(|at| at.elapsed() < MEMORY);
-        made_way.push(Instant::now());
-    }
-
     /// Returns once `holds` has held for long enough. A successor may be no better off, so
-    /// coordinators that all have a handicap take ever longer turns.
+    /// coordinators that all have a handicap take longer turns.
     async fn endure(&self, mut holds: impl AsyncFnMut() -> bool) {
         let mut since = Instant::now();
-        while since.elapsed() < PATIENCE * 2u32.pow(self.ways_made()) {
+        while since.elapsed() < PATIENCE * 2u32.pow(self.failed.within(MEMORY).min(MOST_DOUBLINGS))
+        {
             if !holds().await {
                 since = Instant::now();
             }
         }
-        self.note_making_way();
-        *self.failed_at.lock().expect("no holder panics") = Some(Instant::now());
+        self.made_way.note();
+        self.failed.note();
     }
 }
 
@@ -120,38 +137,18 @@ pub async fn watch(leader: Leader, metadata: &dyn Metadata, vitals: &Vitals) -> 
         sleep(PERIOD).await;
         vitals.disk_full.load(Relaxed)
     };
-    vitals.is_shunned.store(false, Relaxed);
-    let is_shunned = async move || {
+    let loses_bucket = async {
         sleep(PERIOD).await;
-        vitals.is_shunned.load(Relaxed)
+        while timeout(PATIENCE, reach(&leader.shop.blobs, vitals)).await.is_ok() {
+            sleep(PERIOD).await;
+        }
     };
     tokio::select! {
         biased;
-        why = stranded(leader, vitals) => why,
+        () = loses_bucket => "the blob store is out of reach",
         () = vitals.relieved.notified() => "a standby has the CPU, the workers or the other cells' bans that it lacks",
         () = vitals.endure(is_unreachable) => "tenants reach a standby, and neither reaches this coordinator",
         () = vitals.endure(is_full) => "its disk is full",
-        () = vitals.endure(is_shunned) => "jobs are waiting, and no worker of the other cells can come",
-    }
-}
-
-/// Returns once no job can advance.
-async fn stranded(leader: Leader, vitals: &Vitals) -> &'static str {
-    loop {
-        sleep(PERIOD).await;
-        if timeout(PATIENCE, reach(&leader.shop.blobs, vitals)).await.is_err() {
-            return "the blob store is out of reach";
-        }
-        // A term that never had workers stays, or an empty fleet would keep the leaders turning.
-        if leader
-            .call(|core| {
-                core.fleet(|fleet| fleet.scheduler.is_deserted(PATIENCE.as_micros() as u64))
-            })
-            .await
-            == Ok(true)
-        {
-            return "jobs are waiting, and every worker has fallen silent";
-        }
     }
 }
 
@@ -162,7 +159,9 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_handicap_that_recurs_is_borne_longer_each_time() {
         let (vitals, mut turns) = (Vitals::default(), Vec::new());
-        for rest in [Duration::ZERO, Duration::ZERO, MEMORY, Duration::ZERO] {
+        // A lack of CPU says nothing of a full disk.
+        vitals.make_way();
+        for rest in [Duration::ZERO, Duration::ZERO, Duration::ZERO, MEMORY, Duration::ZERO] {
             let start = Instant::now();
             let always = async || {
                 sleep(PERIOD).await;
@@ -173,6 +172,6 @@ mod tests {
             sleep(rest).await;
             assert_eq!(vitals.has_failed_to_serve(), rest < MEMORY);
         }
-        assert_eq!(turns, [8, 16, 32, 8]);
+        assert_eq!(turns, [8, 16, 32, 32, 8]);
     }
 }

@@ -19,6 +19,9 @@ struct Store {
     /// Workers from this one on fetch nothing.
     honest: Address,
     most_at_once: usize,
+    /// The downloads that began from coordinators.
+    relayed: BTreeSet<(Address, u32)>,
+    most_from_bucket: usize,
 }
 
 impl Store {
@@ -33,7 +36,15 @@ impl Store {
         }
         rig.wait(SECOND);
         let honest = address(warm + cold);
-        Self { rig, downloads: BTreeMap::new(), held, honest, most_at_once: 0 }
+        Self {
+            rig,
+            downloads: BTreeMap::new(),
+            held,
+            honest,
+            most_at_once: 0,
+            relayed: BTreeSet::new(),
+            most_from_bucket: 0,
+        }
     }
 
     /// Eight tenants send them at once. Returns how long they took.
@@ -64,6 +75,7 @@ impl Store {
         for (worker, chunk, is_awaited) in wanted {
             if !self.held.contains(&(worker, chunk)) {
                 self.downloads.entry((worker, chunk)).or_insert((BYTES, false)).1 |= is_awaited;
+                self.relayed.extend(self.rig.scheduler.spares_bucket().then_some((worker, chunk)));
             }
         }
     }
@@ -88,6 +100,8 @@ impl Store {
             }
         }
         self.most_at_once = self.most_at_once.max(flowing.len());
+        let direct = flowing.iter().filter(|(at, it)| !self.relayed.contains(&(**at, it.1)));
+        self.most_from_bucket = self.most_from_bucket.max(direct.count());
         for (&worker, &(left, chunk)) in &flowing {
             let left = left.saturating_sub(STORE_BYTES_PER_MS / flowing.len() as u64);
             self.downloads.get_mut(&(worker, chunk)).unwrap().0 = left;
@@ -135,7 +149,7 @@ fn workers_who_spend_the_budget_and_fetch_nothing_cannot_hold_a_new_circuit() {
 }
 
 #[test]
-fn slow_marks_hold_back_keys_and_one_stall_does_not() {
+fn slow_marks_keep_keys_off_the_bucket_and_one_stall_does_not() {
     let most_at_once = |slow_marks| {
         let mut store = Store::new(8, 56);
         (0..slow_marks).for_each(|_| store.rig.scheduler.note_mark(60 * SECOND, 20 * MILLISECOND));
@@ -143,7 +157,10 @@ fn slow_marks_hold_back_keys_and_one_stall_does_not() {
         store.prove(0..80);
         store.rig.wait(20 * SECOND);
         assert_eq!(store.rig.scheduler.uploads_ahead("tenant-0"), None, "the strain lasts");
-        (is_strained, store.most_at_once)
+        assert!(store.most_at_once <= 24, "{} downloads at once", store.most_at_once);
+        store.rig.wait(20 * SECOND);
+        assert!(!store.rig.scheduler.spares_bucket());
+        (is_strained, store.most_from_bucket)
     };
     let (stalled, strained) = (most_at_once(1), most_at_once(3));
     assert!(!stalled.0 && strained.0 && 2 * strained.1 <= stalled.1, "{stalled:?} {strained:?}");
@@ -212,7 +229,6 @@ fn workers_who_fetch_nothing_put_off_no_copy_to_one_who_has_the_keys() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn workers_who_fetch_nothing_keep_no_job_from_starting() {
     let mut rig = Store::new(0, 64).rig;
     rig.hands.values_mut().for_each(|hand| hand.habit = Habit::Sits);
@@ -222,5 +238,5 @@ fn workers_who_fetch_nothing_keep_no_job_from_starting() {
             Keys { cut: key(batch).digest, chunks: chunks.collect() };
     }
     rig.wait(10 * SECOND);
-    assert!(rig.sent.iter().any(|it| it.batch == 1), "known issue: it waits beside an idle store");
+    assert!(rig.sent.iter().any(|it| it.batch == 1), "it waits beside an idle store");
 }

@@ -1,8 +1,8 @@
-//! A leader that stands still, or hears no worker.
+//! A leader that stands still.
 
 use shardproof_scheduler::{MILLISECOND, SECOND, Time, Tuning};
 
-use crate::rig::{Habit, Rig, address};
+use crate::rig::{Habit, Rig};
 
 /// Its orders leave only afterwards.
 fn stand_still(rig: &mut Rig, time: Time) {
@@ -31,26 +31,4 @@ fn one_that_keeps_standing_still_gets_past_a_worker_who_sits() {
         rig.now += SECOND;
     }
     assert!(rig.jobs.is_empty());
-}
-
-#[test]
-fn it_is_deserted_only_once_a_job_has_waited_through_the_silence() {
-    for is_lent_first in [true, false] {
-        let mut rig = Rig::warm(Tuning::default(), 1, 2);
-        rig.hand(1).habit = Habit::Sits;
-        rig.leave(0);
-        for lends in [is_lent_first, !is_lent_first] {
-            rig.wait(10 * SECOND);
-            if lends {
-                rig.leave(1);
-                rig.scheduler.forget(address(1));
-            } else {
-                rig.submit("north", 0);
-            }
-        }
-        rig.wait(7 * SECOND);
-        assert!(!rig.scheduler.is_deserted(8 * SECOND));
-        rig.wait(2 * SECOND);
-        assert!(rig.scheduler.is_deserted(8 * SECOND));
-    }
 }

@@ -11,6 +11,7 @@ use shardproof_protocol::api::FORWARD;
 
 use crate::common::Folder;
 use crate::service::{MIXED, SMALL, Service, Shape, by, eventually};
+use crate::storage::limit_files;
 
 const GROUP: Shape = Shape { coordinators: 3, cuttable_api: true, ..MIXED };
 /// More than a leader takes to make way.
@@ -165,4 +166,31 @@ async fn a_forwarded_stream_ends_when_its_leader_freezes() {
     let events = forwarded(&service, standby, "/v1/events").await;
     leader.process.freeze();
     assert!(tokio::time::timeout(4 * LONG_ENOUGH, events.bytes()).await.is_ok(), "it stays open");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn workers_that_no_coordinator_hears_cause_no_election() {
+    let service = Service::start(Shape { coordinators: 2, ..SMALL }).await;
+    let (cluster, workers) = (&service.cluster, service.cluster.fleet.workers());
+    await_workers(&cluster.operator().unwrap(), SMALL.workers).await.unwrap();
+    let first = epoch(cluster).await;
+    workers.iter().for_each(|it| it.process.freeze());
+    service.submit(0, 0).await.unwrap();
+    tokio::time::sleep(LONG_ENOUGH).await;
+    assert_eq!(epoch(cluster).await, first);
+    workers.iter().for_each(|it| it.process.thaw());
+    service.proved(0, 0).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_standby_relieves_no_leader_while_its_own_disk_is_full() {
+    let service = Service::start(Shape { coordinators: 2, cuttable: true, ..SMALL }).await;
+    let (first, (leader, standby)) = (epoch(&service.cluster).await, pair(&service.cluster).await);
+    limit_files(&standby.process, "0");
+    leader.from_workers.as_ref().unwrap().cut(Cut::Both);
+    service.submit(0, 0).await.unwrap();
+    tokio::time::sleep(2 * LONG_ENOUGH).await;
+    assert_eq!(epoch(&service.cluster).await, first);
+    limit_files(&standby.process, "unlimited");
+    service.proved(0, 0).await;
 }

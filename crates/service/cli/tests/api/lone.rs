@@ -24,6 +24,18 @@ impl OnS3 {
         let dir = Scratch::new();
         let (etcd, garage) =
             tokio::try_join!(Lone::etcd(dir.path()), Lone::garage(dir.path())).unwrap();
+        Self::on(shape, dir, etcd, garage).await
+    }
+
+    /// With an S3 that rations no URL in place of the Garage, so that workers get vouchers.
+    pub async fn ordinary(shape: Shape) -> Self {
+        let dir = Scratch::new();
+        let (etcd, s3) =
+            tokio::try_join!(Lone::etcd(dir.path()), Lone::seaweedfs(dir.path())).unwrap();
+        Self::on(shape, dir, etcd, s3).await
+    }
+
+    async fn on(shape: Shape, dir: Scratch, etcd: Lone, garage: Lone) -> Self {
         let bucket = Meddler::before(&garage.address).await.unwrap();
         let config = Lone::config(dir.path(), &etcd.address, &bucket.address);
         let flags = format!("{} {}", shape.flags, Lone::flags(&config).join(" ")).leak();

@@ -16,7 +16,7 @@ fn is_empty(service: &Service, folder: &str) -> bool {
 }
 
 /// A limit on the size of files stands in for a full disk, and needs no privileges.
-fn limit_files(process: &Process, bytes: &str) {
+pub fn limit_files(process: &Process, bytes: &str) {
     let flags = [format!("--pid={}", process.id().unwrap()), format!("--fsize={bytes}:")];
     assert!(Command::new("prlimit").args(flags).status().unwrap().success());
 }

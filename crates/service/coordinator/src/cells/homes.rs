@@ -74,7 +74,6 @@ impl Homes {
         let (mut workers, mut spares, outlook, all) = look.await?;
         workers.retain(|it| it.connected);
         self.travel.follow(&workers, &spares, &musters);
-        let is_deserted = workers.is_empty();
         workers.retain(|it| !self.travel.is_sent(it.address));
         let here = BTreeSet::from_iter(workers.iter().map(|it| it.address));
         workers.retain(|it| it.state == WorkerState::Ready);
@@ -92,18 +91,14 @@ impl Homes {
             here,
             ready,
         });
-        // All of a small cell's workers may be invited here at every look, and never come.
-        let can_spare = |it: &Muster| {
-            it.workers > u32::from(it.need != Need::Idle)
-                || it.passes.iter().any(|it| it.to as usize == self.own && !it.has_left)
-        };
-        let is_shunned =
-            need != Need::Idle && is_deserted && musters.iter().flatten().any(can_spare);
-        vitals.is_shunned.store(is_shunned, Relaxed);
+        // A leader that is short of CPU cannot use more workers, and misjudges its own. So it neither
+        // lends nor borrows, but for a cell whose jobs get nowhere.
+        let stands_aside = need == Need::Busy && vitals.lacks_cpu.load(Relaxed);
 
         if self.began.elapsed() >= SETTLING {
             musters[self.own] = Some(self.muster(&spares, need, demand));
-            let plan = plan(self.own, &musters, had_a_turn);
+            let mut plan = plan(self.own, &musters, had_a_turn);
+            plan.lent.iter_mut().filter(|_| stands_aside).for_each(Vec::clear);
             self.keep(&spares, plan.share);
             self.carry_out(plan, &mut spares);
         }
@@ -113,7 +108,10 @@ impl Homes {
                 .peek(|driver| errands.into_iter().for_each(|it| it.take(&mut driver.core)))
                 .await?;
         }
-        Ok(self.muster(&spares, need, demand))
+        let mut muster = self.muster(&spares, need, demand);
+        // The others must still hear of those who are on their way.
+        muster.is_settled &= !stands_aside || !muster.passes.is_empty();
+        Ok(muster)
     }
 
     fn muster(&self, spares: &[Spare], need: Need, demand: Demand) -> Muster {
@@ -190,8 +188,7 @@ mod tests {
     use crate::records::{Manifest, Statement, Stored};
     use crate::storing::StoredValue;
 
-    #[tokio::test]
-    async fn a_batch_that_waits_for_its_span_needs_no_worker() {
+    async fn leader_with_a_batch_that_waits() -> Leader {
         let leader = crate::leader::tests::leader().await;
         let Fixture { key, public, .. } = Fixture::generated(Kind::Random, 64, 0, 6);
         let slices = vec![SliceRef { bytes: 1, ..SliceRef::default() }];
@@ -215,9 +212,15 @@ mod tests {
                 &prior,
             )
         };
+        leader.call(|core| core.ledger(submit)).await.unwrap().unwrap();
+        leader
+    }
+
+    #[tokio::test]
+    async fn a_batch_that_waits_for_its_span_needs_no_worker() {
+        let leader = leader_with_a_batch_that_waits().await;
         let (mut homes, vitals) = (Homes::new(0, [0; 32], Demand::default()), Vitals::default());
         let mut need = async || homes.round(&leader, &vitals, vec![None]).await.unwrap().need;
-        leader.call(|core| core.ledger(submit)).await.unwrap().unwrap();
         assert!(need().await == Need::Idle);
 
         leader.call(|core| core.ledger(|it| it.prove_alone("north", 0))).await.unwrap().unwrap();
@@ -227,5 +230,33 @@ mod tests {
             }
         };
         tokio::time::timeout(Duration::from_secs(120), starves).await.unwrap();
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_leader_that_lacks_cpu_neither_lends_nor_borrows() {
+        let leader = leader_with_a_batch_that_waits().await;
+        leader.call(|core| core.ledger(|it| it.prove_alone("north", 0))).await.unwrap().unwrap();
+        let (mut homes, vitals) = (Homes::new(0, [0; 32], Demand::default()), Vitals::default());
+        tokio::time::sleep(2 * SETTLING).await;
+        let poor = Muster { workers: 1, movable: [1, 0], need: Need::Busy, ..Muster::default() };
+        let mut round = async |lacks_cpu, demand| {
+            vitals.lacks_cpu.store(lacks_cpu, Relaxed);
+            let musters = vec![None, Some(Muster { demand, ..poor.clone() })];
+            homes.round(&leader, &vitals, musters).await.unwrap()
+        };
+        let deserted = round(true, Demand::default()).await;
+        assert!(deserted.is_settled && deserted.need == Need::Starved, "it must still be fed");
+
+        let mut sessions = Vec::new();
+        for number in 0..16 {
+            let (orders, unsent) = tokio::sync::mpsc::channel(1024);
+            let hello = shardproof_protocol::Hello { threads: 1, ..<_>::default() };
+            sessions
+                .push((leader.join(Address([number; 20]), hello, orders).await.unwrap(), unsent));
+        }
+        let starved = round(true, deserted.demand).await;
+        assert!(!starved.is_settled && starved.passes.is_empty(), "{starved:?}");
+        let sound = round(false, deserted.demand).await;
+        assert!(sound.is_settled && !sound.passes.is_empty(), "{sound:?}");
     }
 }

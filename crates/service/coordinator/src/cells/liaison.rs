@@ -1,5 +1,5 @@
 //! What each cell's leader does about the other cells: it takes in their registers, and posts its own.
-//! With one cell it posts only once it has a revocation, for its standbys to keep.
+//! With one cell it posts only once it has a ban or a revocation, for its standbys.
 
 use std::convert::Infallible;
 use std::sync::{Arc, Mutex};
@@ -126,7 +126,11 @@ impl Liaison<'_> {
                 self.leader.has_listed_a_cell()
                     || self.node.metadata.has_standbys() && self.leader.has_revocations()
             };
-            until(LOOKING_PERIOD, || has_readers().then_some(())).await;
+            tokio::select! {
+                biased;
+                () = until(LOOKING_PERIOD, || has_readers().then_some(())) => {}
+                banned = self.first_ban(), if self.node.metadata.has_standbys() => banned?,
+            }
         }
         // Until cell 0 has been read, the former leader's word stands. Bans must not wait for that.
         let former = match pointer {
@@ -161,6 +165,13 @@ impl Liaison<'_> {
             }
             sleep(LOOKING_PERIOD).await;
         }
+    }
+
+    async fn first_ban(&self) -> Result<(), ApiError> {
+        while self.leader.peek(|driver| driver.core.convicts().is_empty()).await? {
+            sleep(STATUS_PERIOD).await;
+        }
+        Ok(())
     }
 
     async fn move_workers(&self) -> Result<Infallible, ApiError> {

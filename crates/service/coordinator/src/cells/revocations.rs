@@ -10,6 +10,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use futures::future::select_ok;
+use shardproof_protocol::Admitted;
 use shardproof_protocol::api::{ApiError, Revocation};
 use tempfile::NamedTempFile;
 
@@ -48,6 +49,14 @@ impl Cells {
             recorded_in(cell).await?;
         }
         Ok(())
+    }
+
+    /// Whether any cell has posted this worker's ban, or the revocation of its ticket.
+    pub(crate) fn bars(&self, Admitted { worker, until }: Admitted) -> bool {
+        (0..self.count()).filter_map(|cell| self.register(cell)).any(|register| {
+            until.is_some_and(|expires| is_revoked(&register.revoked, worker, expires))
+                || register.convicts.iter().any(|it| it.worker() == worker)
+        })
     }
 
     /// Gives a new term those that this coordinator has kept, and keeps those of its stores.

@@ -2,13 +2,14 @@
 //!
 //! A coordinator that leads more cells than others waits a little longer at each election. One that
 //! leads two fewer than another bids for one of that one's cells, and is handed it. Nobody keeps a list
-//! of coordinators, so a new one only has to start.
+//! of coordinators, so a new one only has to start. But no cell goes to one that would serve it worse.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::join_all;
+use serde::{Deserialize, Serialize};
 use shardproof_store::BID;
 use tokio::time::{sleep, timeout};
 
@@ -23,8 +24,16 @@ const PERIODS_A_BID: u64 = 6;
 const DEFERENCE: Duration = Duration::from_millis(200);
 const MOST_DEFERENCES: u32 = 3;
 
-/// How many cells the bidder leads, and a count that shows the bid to be new.
-type Bid = (u32, u64);
+#[derive(Serialize, Deserialize)]
+struct Bid {
+    /// How many the bidder leads.
+    cells: u32,
+    /// Shows the bid to be new.
+    count: u64,
+    /// How many its gateway hears.
+    workers: usize,
+    advertise: String,
+}
 
 impl Cells {
     pub(super) async fn spread(&self) -> ! {
@@ -54,10 +63,12 @@ impl Cells {
             }
             let heaviest = others.into_values().max_by_key(Vec::len).unwrap_or_default();
             if heaviest.len() >= led.len() + 2
-                && !nodes.iter().any(Node::has_made_way)
+                && !nodes.iter().any(|node| node.vitals.has_a_handicap())
                 && let Some(node) = heaviest.into_iter().rfind(|node| node.could_lead_at_once())
             {
-                let bid: Bid = (led.len() as u32, periods);
+                let (workers, advertise) =
+                    (node.vitals.workers.load(Relaxed), self.advertise().into());
+                let bid = Bid { cells: led.len() as u32, count: periods, workers, advertise };
                 drop(timeout(4 * PERIOD, node.metadata.bid(BID, encode(&bid))).await);
             }
             take_a_bid(&led, &mut bids).await;
@@ -79,8 +90,14 @@ async fn take_a_bid(led: &[&Node], known: &mut BTreeMap<u32, Vec<u8>>) {
     let (before, mut chosen) = (std::mem::take(known), None);
     for (node, bid) in led.iter().zip(join_all(reads).await) {
         let Ok(Ok(bid)) = bid else { continue };
-        let is_fair = decode(&bid).is_ok_and(|(theirs, _): Bid| theirs as usize + 2 <= led.len());
-        if is_fair && before.get(&node.cell()).is_some_and(|old| *old != bid) {
+        let is_fair = |it: &Bid| {
+            it.cells as usize + 2 <= led.len()
+                && 2 * it.workers >= node.vitals.workers.load(Relaxed)
+        };
+        if before.get(&node.cell()).is_some_and(|old| *old != bid)
+            && let Some(bid) = decode(&bid).ok().filter(is_fair)
+            && node.metadata.reaches(&bid.advertise).await
+        {
             chosen = Some(node);
         }
         known.insert(node.cell(), bid);

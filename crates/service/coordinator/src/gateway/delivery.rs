@@ -3,7 +3,8 @@
 //! A slice that is in this coordinator's memory travels inside the order, and costs no round trip.
 //! Any other input gets a URL of the blob store, if that limits its uses, and otherwise a voucher for
 //! the other coordinators. With neither, or if that fails, the worker asks us. So it does for an input
-//! that it was thought to have.
+//! that it was thought to have. While the bucket is strained keys get no URL, since a coordinator
+//! reads each only once.
 
 use std::time::Duration;
 
@@ -15,8 +16,9 @@ use shardproof_store::{part_key, split_key};
 
 use super::{Counter, connection::unix_seconds};
 
-/// A URL cannot be revoked, so it is short-lived.
-const URL_LIFE: Duration = Duration::from_secs(600);
+/// A URL cannot be revoked, so it is short-lived. It allows for a queue at the worker, and for the
+/// store's clock. Later, a worker that still has its session asks us.
+const URL_LIFE: Duration = Duration::from_secs(120);
 /// Later orders wait behind these bytes.
 const ENCLOSED_BYTES: u64 = MAX_MESSAGE_BYTES as u64 / 2;
 
@@ -27,6 +29,7 @@ pub(super) fn message(
     worker: Address,
     mut order: Order,
     is_new: &[bool],
+    spares_bucket: bool,
 ) -> pb::ToWorker {
     let mut enclosed = Vec::new();
     let sources = match &mut order {
@@ -43,7 +46,7 @@ pub(super) fn message(
         };
         enclosed = sources.iter().zip(is_new).map(enclose).collect();
         let named = sources.chunk_by_mut(are_neighbours).filter(|it| !it[0].key.is_empty());
-        named.for_each(|sources| link(counter, worker, sources));
+        named.for_each(|sources| link(counter, worker, sources, spares_bucket));
     }
     pb::ToWorker::from(order).enclosing(enclosed)
 }
@@ -59,7 +62,12 @@ fn are_neighbours(first: &Source, second: &Source) -> bool {
 }
 
 /// Replaces the keys of one blob, or of neighbours, with a URL that reads those bytes and no others.
-fn link(Counter { blobs, vouchers, .. }: &Counter, worker: Address, sources: &mut [Source]) {
+fn link(
+    Counter { blobs, vouchers, .. }: &Counter,
+    worker: Address,
+    sources: &mut [Source],
+    spares_bucket: bool,
+) {
     let (blob, first) = split_key(&sources[0].key);
     let (_, last) = split_key(&sources[sources.len() - 1].key);
     let span = first.zip(last).map(|(first, last)| first.start..last.end);
@@ -68,7 +76,8 @@ fn link(Counter { blobs, vouchers, .. }: &Counter, worker: Address, sources: &mu
     if blobs.held(&key).is_some() {
         return sources.iter_mut().for_each(|source| source.key.clear());
     }
-    let url = blobs.presign_rationed_get(&key, URL_LIFE).now_or_never().flatten();
+    let sign = || blobs.presign_rationed_get(&key, URL_LIFE).now_or_never().flatten();
+    let url = if spares_bucket && span.is_none() { None } else { sign() };
     for source in sources {
         source.key = match (&url, span.clone().zip(split_key(&source.key).1)) {
             (Some(url), Some((range, own))) => {

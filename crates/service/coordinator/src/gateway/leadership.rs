@@ -1,7 +1,7 @@
 //! Connects the gateway to this coordinator's terms of leadership.
 
 use std::convert::Infallible;
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -15,6 +15,8 @@ use super::{Counter, Gateway, GatewayConfig, Reports, Shared, Term};
 use crate::{Cells, Leader, Node, Session, ledger::Revoked, payroll::Payroll, relief};
 
 const POLL: Duration = Duration::from_millis(10);
+/// A worker that waits sends a ping every two seconds. A cut connection stays open for much longer.
+const SILENCE: Duration = Duration::from_secs(4);
 
 type Announce = watch::Sender<Option<(u64, Arc<dyn Term>)>>;
 
@@ -30,6 +32,7 @@ pub async fn serve(
     let gateway = Gateway::bind(&config, blobs, key_blobs, secret(&first), terms)?;
     tracing::info!(address = %gateway.address()?, "listening for workers");
     let (shared, mut others) = (gateway.shared.clone(), JoinSet::new());
+    shared.cells.get_or_init(|| cells.clone());
     let open_others = async {
         for cell in 1.. {
             let (node, (announce, terms)) = (cells.opened(cell).await, watch::channel(None));
@@ -53,8 +56,14 @@ pub async fn serve(
 
 /// Does the gateway's part in one cell.
 async fn follow(shared: &Shared, cells: &Cells, node: &Node, announce: Announce) -> Infallible {
-    let relief = relief::take_part(node, || shared.limiter.members());
-    futures::future::join(announce_terms(shared, cells, node, announce), relief).await.0
+    let count_workers = async {
+        loop {
+            node.vitals.workers.store(shared.limiter.members(SILENCE), Relaxed);
+            tokio::time::sleep(SILENCE / 8).await;
+        }
+    };
+    let terms = announce_terms(shared, cells, node, announce);
+    futures::future::join3(terms, relief::take_part(node), count_workers).await.2
 }
 
 async fn announce_terms(
@@ -77,9 +86,19 @@ async fn announce_terms(
             && let Ok(revoked) = leader.revoked().await
             && let Ok(payroll) = Payroll::new(leader.clone()).await.map(Arc::new)
         {
-            let term = Leading { leader: leader.clone(), revoked, payroll: payroll.clone() };
+            let (strain, spares_bucket) = watch::channel(false);
+            let term = Leading {
+                leader: leader.clone(),
+                revoked,
+                spares_bucket,
+                payroll: payroll.clone(),
+            };
             announce.send_replace(Some((leader.epoch, Arc::new(term))));
-            tokio::select! { () = leader.ended() => {}, never = payroll.run() => match never {} }
+            tokio::select! {
+                () = leader.ended() => {}
+                never = payroll.run() => match never {},
+                never = leader.follow_strain(strain) => match never {},
+            }
             announce.send_replace(None);
         }
         hearing.send_if_modified(|leader| leader.take().is_some());
@@ -90,6 +109,7 @@ async fn announce_terms(
 struct Leading {
     leader: Leader,
     revoked: watch::Receiver<Revoked>,
+    spares_bucket: watch::Receiver<bool>,
     payroll: Arc<Payroll>,
 }
 
@@ -118,6 +138,10 @@ impl Term for Leading {
 
     fn token(&self) -> Option<String> {
         self.leader.token()
+    }
+
+    fn spares_bucket(&self) -> bool {
+        *self.spares_bucket.borrow()
     }
 
     fn revoked(&self) -> watch::Receiver<Revoked> {

@@ -13,7 +13,7 @@ mod toll;
 mod vouchers;
 
 use std::net::SocketAddr;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use anyhow::Context;
 use async_trait::async_trait;
@@ -34,7 +34,7 @@ use relay::Relay;
 use vouchers::Vouchers;
 
 use crate::connection_limits::{Limiter, Limits};
-use crate::{ledger::Revoked, sockets};
+use crate::{Cells, ledger::Revoked, sockets};
 
 /// One for its session and one for fetching, and the two that a reconnection leaves behind.
 const CONNECTIONS_PER_WORKER: usize = 4;
@@ -68,6 +68,11 @@ pub trait Term: Send + Sync {
         None
     }
 
+    /// Whether keys should come from coordinators, as the bucket has too much to do.
+    fn spares_bucket(&self) -> bool {
+        false
+    }
+
     /// The tickets that are revoked, as that changes.
     fn revoked(&self) -> watch::Receiver<Revoked>;
 }
@@ -95,6 +100,8 @@ struct Shared {
     budget: Arc<Budget>,
     /// In the order of the cells.
     counters: watch::Sender<Vec<Arc<Counter>>>,
+    /// From these a standby knows whose vouchers are void.
+    cells: OnceLock<Cells>,
 }
 
 /// Where the gateway serves one cell.
@@ -142,6 +149,7 @@ impl Gateway {
             tls: config.acceptor()?,
             budget: Arc::new(Budget::new(config.max_workers)),
             counters: watch::Sender::new(vec![Counter::new(blobs, key_blobs, group_secret, terms)]),
+            cells: OnceLock::new(),
         });
         let listener = sockets::listen(config.gateway)
             .with_context(|| format!("cannot listen for workers on {}", config.gateway))?;

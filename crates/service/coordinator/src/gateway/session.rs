@@ -204,7 +204,8 @@ impl Session {
                 let last = matches!(order, Order::Dismiss { .. });
                 toll.ordered(&order);
                 let is_new = grants.apply(&order);
-                let message = delivery::message(counter, *worker, order, &is_new);
+                let message =
+                    delivery::message(counter, *worker, order, &is_new, term.spares_bucket());
                 if let Some(pb::to_worker::Kind::Assign(assign)) = &message.kind {
                     *last_asked() = Some(Digest::of(&assign.request));
                 }

@@ -11,7 +11,7 @@ use shardproof_circuit::Digest;
 use shardproof_protocol::wire::VOUCHER_PREFIX;
 use shardproof_protocol::{Address, Source};
 
-/// A voucher cannot be withdrawn, so it is short-lived.
+/// Only a ban or a revocation withdraws a voucher, so it is short-lived.
 const LIFE_SECONDS: u64 = 600;
 /// At each coordinator. A worker tries again once if its connection has died.
 const USES: u8 = 2;

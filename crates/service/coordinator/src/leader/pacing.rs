@@ -1,8 +1,10 @@
 //! While the bucket is strained, it takes a batch only shortly before that can be proved.
 
+use std::convert::Infallible;
 use std::time::Duration;
 
 use shardproof_protocol::api::{ApiError, ErrorCode};
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 use super::{Leader, Result};
@@ -19,6 +21,15 @@ impl Leader {
     /// Whether barriers have lately waited too long for the bucket.
     pub async fn is_bucket_strained(&self) -> bool {
         self.peek(|it| it.core.fleet(|fleet| fleet.scheduler.is_strained())).await == Ok(true)
+    }
+
+    /// Keeps up to date whether workers should get no keys from the bucket.
+    pub(crate) async fn follow_strain(&self, spares_bucket: watch::Sender<bool>) -> Infallible {
+        loop {
+            let now = self.peek(|it| it.core.fleet(|fleet| fleet.scheduler.spares_bucket())).await;
+            spares_bucket.send_replace(now == Ok(true));
+            sleep(PAUSE).await;
+        }
     }
 
     /// Comes before a tenant's batch is opened, while its call holds nothing that others need.

@@ -7,6 +7,8 @@ use std::time::{Duration, Instant};
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 
+use crate::host::Host;
+
 /// Two periods of a container's quota.
 const SPIN: Duration = Duration::from_millis(200);
 /// For so long, one measurement serves all cells.
@@ -32,8 +34,11 @@ impl Cpu {
     /// What a standby reports if it should relieve no leader that is merely slow.
     pub const NONE: Self = Self { share: 0.0, ..Self::AMPLE };
 
-    pub async fn measure() -> Self {
+    pub async fn measure(host: &dyn Host) -> Self {
         static LAST: Mutex<Option<(Cpu, Instant)>> = Mutex::new(None);
+        if !host.is_real() {
+            return Self::AMPLE;
+        }
         let measured = tokio::task::spawn_blocking(|| {
             let mut last = LAST.lock().expect("no holder panics");
             last.take_if(|(_, at)| at.elapsed() > FRESH);

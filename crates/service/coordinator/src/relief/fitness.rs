@@ -8,7 +8,7 @@ use super::cpu::Cpu;
 pub(super) struct Fitness {
     /// A bit for each cell whose notices, and so whose bans, it cannot read.
     pub unread_cells: u64,
-    /// How many are logged in at its gateway. Each worker logs in at every coordinator.
+    /// How many its gateway hears. Each worker logs in at every coordinator.
     pub workers: usize,
     pub cpu: Cpu,
 }

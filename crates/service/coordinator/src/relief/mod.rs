@@ -1,7 +1,7 @@
 //! A leader that cannot serve makes way for a standby that can, and never for one that is no better.
 //!
 //! It may be starved of CPU, reached by no worker, or cut off from another cell's bans. It then posts
-//! a *plea* each second, with its [`Fitness`]. A standby that was fitter at several pleas in a row
+//! a *plea* each second, with its fitness. A standby that was fitter at several pleas in a row
 //! makes an *offer*. The others leave the coming election to that one.
 
 mod cpu;
@@ -47,17 +47,24 @@ struct Plea {
 /// The epoch and a count. An offer is the number of the plea that it answers.
 type Number = (u64, u64);
 
-/// Plays the node's part, as leader and as standby. `workers` counts those at its gateway.
-pub(crate) async fn take_part(node: &Node, workers: impl Fn() -> usize + Sync) -> Infallible {
+/// Plays the node's part, as leader and as standby.
+pub async fn take_part(node: &Node) -> Infallible {
     let Node { metadata, vitals, .. } = node;
     if !metadata.has_standbys() {
         return std::future::pending().await;
     }
-    let fitness =
-        |cpu| Fitness { unread_cells: vitals.unread_cells.load(Relaxed), workers: workers(), cpu };
+    let fitness = |cpu| Fitness {
+        unread_cells: vitals.unread_cells.load(Relaxed),
+        workers: vitals.workers.load(Relaxed),
+        cpu,
+    };
     let as_standby = || async {
         let has_bucket = matches!(timeout(2 * PERIOD, node.blobs().probe()).await, Ok(Ok(_)));
-        let cpu = if vitals.has_failed_to_serve() { Cpu::NONE } else { Cpu::measure().await };
+        let cpu = if vitals.has_failed_to_serve() {
+            Cpu::NONE
+        } else {
+            Cpu::measure(&*node.shop.host).await
+        };
         (has_bucket && !vitals.disk_full.load(Relaxed)).then_some(fitness(cpu))
     };
     loop {
@@ -68,7 +75,10 @@ pub(crate) async fn take_part(node: &Node, workers: impl Fn() -> usize + Sync) -
         };
         let term = leader.shop.archive.term().expect("a leader has a term");
         let make_way = async {
-            let plight = plead(term, &**metadata, plights(&leader, fitness)).await;
+            let lacks_cpu = |it: &Option<Plight>| it.is_some_and(|it| it.fitness.cpu.is_starved());
+            let plights = plights(&leader, fitness);
+            let plights = plights.inspect(|it| vitals.lacks_cpu.store(lacks_cpu(it), Relaxed));
+            let plight = plead(term, &**metadata, plights).await;
             tracing::warn!(cell = node.cell(), ?plight, "a standby has offered to take over");
             vitals.make_way();
             std::future::pending().await
@@ -91,7 +101,7 @@ fn plights(
         let Ok((has_jobs, is_short)) = look.await else { return Some((None, (last, measured))) };
         let mut cpu = Cpu::AMPLE;
         if has_jobs && (last.is_starved() || due.elapsed() > LAG && measured.elapsed() > REST) {
-            (cpu, measured) = (Cpu::measure().await, Instant::now());
+            (cpu, measured) = (Cpu::measure(&*leader.shop.host).await, Instant::now());
         }
         let plight = Plight { fitness: fitness(cpu), lacks_workers: has_jobs && is_short };
         Some((Some(plight), (cpu, measured)))

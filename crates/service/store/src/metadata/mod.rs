@@ -63,6 +63,11 @@ pub trait Metadata: Send + Sync {
         Ok(())
     }
 
+    /// Whether the candidate that advertises this URL accepts a connection from here.
+    async fn reaches(&self, _advertise: &str) -> bool {
+        true
+    }
+
     /// From now on, leaves each election to the other candidates for so long.
     fn defer(&self, _by: Duration) {}
 }

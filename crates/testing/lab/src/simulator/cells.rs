@@ -140,9 +140,10 @@ impl World {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::atomic::Ordering::Relaxed;
     use std::time::Duration;
 
-    use shardproof_coordinator::records::key;
+    use shardproof_coordinator::{records::key, relief::take_part};
     use shardproof_prover::Scheme;
 
     use super::super::calls::{Batch, Call};
@@ -216,9 +217,18 @@ mod tests {
             }
             // Cell 0 is idle by then, and keeps neither.
             world.run_until(|world| world.now > 20 * SECOND)?;
-            let terms = world.tally.terms;
+            let (terms, deaf) = (world.tally.terms, world.cells[1].metadata.leader);
+            let mut standbys = Vec::new();
+            for process in world.coordinators.iter().filter_map(|it| it.process()) {
+                let node = process.cells.nodes()[1].clone();
+                standbys.extend((process.port.seat != deaf).then(|| node.vitals.clone()));
+                process.runtime.spawn(async move { take_part(&node).await });
+            }
+            world.run_until(|world| world.now > 45 * SECOND)?;
+            ensure!(world.tally.terms == terms, "it made way for one that hears no worker either");
+            standbys.iter().for_each(|it| it.workers.store(2, Relaxed));
             world.run_until(|world| world.now > 59 * SECOND)?;
-            ensure!(world.tally.terms > terms, "the leader of cell 1 has stayed");
+            ensure!(world.cells[1].metadata.leader != deaf, "the leader of cell 1 has stayed");
             Ok(())
         });
     }

@@ -24,6 +24,10 @@ pub struct Coordinator {
 }
 
 impl Coordinator {
+    pub fn process(&self) -> Option<&Process> {
+        self.process.as_ref()
+    }
+
     /// If it thinks that it leads that cell.
     pub fn leading(&self, cell: usize) -> Option<(&Process, Leader)> {
         let process = self.process.as_ref().filter(|process| process.intake(cell).is_some())?;
@@ -131,7 +135,7 @@ impl World {
         call: impl FnOnce(Cells) -> F,
         hear: impl FnOnce(&mut World, F::Output) -> Result<()> + Send + 'static,
     ) {
-        let running = self.coordinators.iter().filter_map(|it| it.process.as_ref());
+        let running = self.coordinators.iter().filter_map(Coordinator::process);
         if let Some(process) = running.choose(&mut self.rng) {
             process.answer(call(process.cells.clone()), hear);
         }

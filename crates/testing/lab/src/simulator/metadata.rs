@@ -81,6 +81,13 @@ impl Metadata for Client {
         Ok(self.0.call(Store::Metadata, read).await.ok_or_else(timed_out)?.unwrap_or_default())
     }
 
+    async fn bid(&self, name: &str, offer: Vec<u8>) -> Result<(), Error> {
+        let (cell, name) = (self.0.cell, name.to_owned());
+        let post =
+            move |world: &mut World| Ok(world.cells[cell].metadata.notices.insert(name, offer));
+        self.0.call(Store::Metadata, post).await.map(drop).ok_or_else(timed_out)
+    }
+
     fn has_standbys(&self) -> bool {
         true
     }

@@ -85,6 +85,10 @@ impl Host for Machine {
         self.rng.lock().expect("no holder panics").random()
     }
 
+    fn is_real(&self) -> bool {
+        false
+    }
+
     /// A real leader parts its commits only under a load that no seed has.
     fn group_writes(&self) -> usize {
         MAX_WRITES >> self.rng.lock().expect("no holder panics").random_range(0..8)

@@ -146,8 +146,12 @@ impl Coordinator {
 
     /// Starts a term. Once the result is dropped, whoever joins is told that it is banned.
     pub fn lead(&self, epoch: u64) -> mpsc::UnboundedReceiver<Joined> {
+        self.lead_sparing(epoch, false)
+    }
+
+    pub fn lead_sparing(&self, epoch: u64, spares_bucket: bool) -> mpsc::UnboundedReceiver<Joined> {
         let (joins, joined) = mpsc::unbounded_channel();
-        self.terms.send_replace(Some((epoch, Arc::new(Puppet { joins }))));
+        self.terms.send_replace(Some((epoch, Arc::new(Puppet { joins, spares_bucket }))));
         joined
     }
 }
@@ -177,6 +181,7 @@ impl Joined {
 
 struct Puppet {
     joins: mpsc::UnboundedSender<Joined>,
+    spares_bucket: bool,
 }
 
 struct Inbox(mpsc::UnboundedSender<Report>);
@@ -201,6 +206,10 @@ impl Term for Puppet {
         _: shardproof_protocol::wire::pb::Cursor,
     ) -> mpsc::Receiver<shardproof_protocol::wire::pb::Mail> {
         mpsc::channel(1).1
+    }
+
+    fn spares_bucket(&self) -> bool {
+        self.spares_bucket
     }
 
     fn revoked(&self) -> watch::Receiver<Revoked> {

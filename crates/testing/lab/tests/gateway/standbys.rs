@@ -3,7 +3,7 @@
 use futures::TryStreamExt;
 use shardproof_circuit::Digest;
 use shardproof_lab::damage::Lone;
-use shardproof_protocol::wire::pb;
+use shardproof_protocol::wire::{VOUCHER_PREFIX, pb};
 use shardproof_protocol::{Identity, KeyFile, Order, Report};
 use shardproof_store::{Blobs, part_key};
 use shardproof_worker::fixture::Line;
@@ -103,6 +103,39 @@ async fn a_voucher_gives_one_input_to_one_worker_twice() {
         }
         for expected in [Ok(digest), Ok(digest), denied] {
             assert_eq!(redeem(&dial(&standby, &worker).await, digest, voucher).await, expected);
+        }
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_strained_garage_is_asked_for_slices_and_for_no_keys() {
+    patiently(async {
+        let site = Site::new();
+        let server = Lone::garage(site.dir.path()).await.unwrap();
+        let blobs =
+            Lone::config(site.dir.path(), "unused", &server.address).open().await.unwrap().1;
+        let mut order = STORE.assign(&wires(0), 0);
+        let Order::Assign { sources, .. } = &mut order else { unreachable!() };
+        sources[2].key = part_key("pack", 0..sources[2].bytes);
+        for is_strained in [false, true] {
+            let leader = member(&site, blobs.clone(), 1);
+            let mut joins = leader.lead_sparing(1, is_strained);
+            let line = site.dial(&leader.url, &Identity::generate(), None).await.unwrap();
+            let (mut raw, session) = (join(&line).await.unwrap(), joins.recv().await.unwrap());
+            // Nothing has a URL until the leader has found that this store rations them.
+            let have_urls = loop {
+                session.orders.send(order.clone()).await.unwrap();
+                let order = raw.orders.message().await.unwrap().unwrap().into_order();
+                let Ok(Order::Assign { sources, .. }) = order else {
+                    panic!("it is another order")
+                };
+                match Vec::from_iter(sources.iter().map(|it| !it.key.starts_with(VOUCHER_PREFIX))) {
+                    all if all[2] => break all,
+                    _ => tokio::time::sleep(std::time::Duration::from_millis(200)).await,
+                }
+            };
+            assert_eq!(have_urls, [!is_strained, !is_strained, true]);
         }
     })
     .await;

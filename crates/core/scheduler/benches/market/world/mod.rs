@@ -43,6 +43,7 @@ const KEY_BYTES: u64 = 46 << 17;
 const STORE_BYTES_PER_S: u64 = 7_000_000;
 /// From a barrier's last answer until the next is asked.
 const GAP: Time = 100 * MILLISECOND;
+const QUICKEST_MARK: Time = 20 * MILLISECOND;
 const FETCHES_AT_ONCE: usize = 3;
 const SLICE_BYTES: u64 = 1 << 20;
 /// One core then takes 0.36 s for a chunk, as was measured for `payments`.
@@ -356,7 +357,10 @@ impl World {
             job.helpers.insert(worker);
             if job.wanted.is_empty() && job.is_acknowledged {
                 let gap = self.scene.cell.map_or(GAP, |_| self.gap());
-                self.at(self.now + gap, move |world| world.proceed(run));
+                self.at(self.now + gap, move |world| {
+                    world.tell(|it| it.note_mark(gap, QUICKEST_MARK));
+                    world.proceed(run)
+                });
             }
         }
     }

@@ -180,6 +180,10 @@ impl Metadata for Etcd {
         Ok(seen.found(0).map(|notice| notice.value.clone()).unwrap_or_default())
     }
 
+    async fn reaches(&self, advertise: &str) -> bool {
+        accepts(advertise).await
+    }
+
     async fn bid(&self, name: &str, offer: Vec<u8>) -> Result<(), Error> {
         let then = vec![Op::put(&self.keys.notice(name), offer)];
         self.client.txn(Txn { then, ..Txn::default() }).await.map(drop)

@@ -1,0 +1,133 @@
+//! What the model plays.
+
+use shardproof_scheduler::{MILLISECOND, SECOND, Time};
+
+/// A fleet and its traffic.
+#[derive(Clone, Copy)]
+pub struct Scene {
+    pub name: &'static str,
+    pub workers: usize,
+    pub tenants: usize,
+    /// Tenants take them in turn. Every second one has 256 chunks, and the rest 1 to 128.
+    pub circuits: usize,
+    /// So many jobs are kept in flight,
+    pub in_flight: usize,
+    /// and so many more arrive in a second.
+    pub rate: f64,
+    /// The time between two workers' standing still, and between two machines' being replaced.
+    pub fault_gap: Option<Time>,
+    /// The arrivals are of tenants with this target, who share 60% of the fleet, and only they are
+    /// timed. The jobs in flight are another tenant's.
+    pub target: Option<Time>,
+    /// Workers have one core, and jobs have 32 to 48 chunks, as 2^25 gates of stacked witnesses do.
+    /// A circuit has four shards, all circuits have the same bases, and slices are downloaded.
+    pub is_stacked: bool,
+    /// It is one of the target's six cells, as `journal/the-target.md` has them.
+    pub cell: Option<Cell>,
+    /// The cell's jobs are those of the target's last run, with so many times each circuit's chunks.
+    pub fineness: Option<[u64; 3]>,
+    /// Its second half is measured.
+    pub length: Time,
+}
+
+/// The first half of the scene has a part of the fleet and of the load, and ends in a pause.
+#[derive(Clone, Copy)]
+pub struct Cell {
+    /// That part. The other workers join as the pause begins.
+    pub warm: f64,
+    pub pause: Time,
+    /// The time between two workers' being exchanged for those of other cells.
+    pub lending_gap: Time,
+}
+
+const LONE: Scene = Scene {
+    name: "lone-128",
+    workers: 128,
+    tenants: 1,
+    circuits: 1,
+    in_flight: 1,
+    rate: 0.0,
+    fault_gap: None,
+    target: None,
+    is_stacked: false,
+    cell: None,
+    fineness: None,
+    length: 240 * SECOND,
+};
+const BACKLOG: Scene = Scene { name: "backlog-128", tenants: 8, in_flight: 32, ..LONE };
+const STREAM: Scene =
+    Scene { name: "stream-1000", workers: 1000, tenants: 64, in_flight: 0, rate: 5.0, ..LONE };
+const MARKET: Scene =
+    Scene { name: "market-1000", circuits: 64, rate: 8.0, length: 600 * SECOND, ..STREAM };
+const TARGETS: Scene = Scene {
+    name: "targets-128",
+    tenants: 4,
+    in_flight: 60,
+    rate: 0.3,
+    target: Some(10 * SECOND),
+    length: 2400 * SECOND,
+    ..LONE
+};
+const STACKED: Scene =
+    Scene { name: "stacked-1000", circuits: 64, rate: 15.0, is_stacked: true, ..STREAM };
+const GROWN: Cell = Cell { warm: 0.25, pause: 60 * SECOND, lending_gap: 500 * MILLISECOND };
+const CELL: Scene = Scene {
+    name: "cell-grown",
+    workers: 168,
+    tenants: 11,
+    circuits: 3,
+    rate: 2.5,
+    cell: Some(GROWN),
+    ..STREAM
+};
+const TAIL: Scene = Scene {
+    name: "tail-39-126",
+    cell: Some(Cell { warm: 1.0, pause: 0, lending_gap: 5 * SECOND }),
+    fineness: Some([1, 1, 2]),
+    length: 600 * SECOND,
+    ..CELL
+};
+pub const SCENES: [Scene; 30] = [
+    LONE,
+    BACKLOG,
+    Scene { name: "faults-128", in_flight: 0, rate: 0.55, fault_gap: Some(4 * SECOND), ..BACKLOG },
+    Scene { name: "overload-128", tenants: 64, in_flight: 1000, ..LONE },
+    Scene { name: "market-250", workers: 250, tenants: 16, circuits: 16, rate: 2.0, ..STREAM },
+    Scene { name: "lone-1000", workers: 1000, ..LONE },
+    Scene { name: "backlog-1000", workers: 1000, tenants: 64, in_flight: 256, ..LONE },
+    STREAM,
+    MARKET,
+    Scene { name: "cold-1000", length: 120 * SECOND, ..MARKET },
+    Scene { name: "faults-1000", fault_gap: Some(500 * MILLISECOND), ..MARKET },
+    Scene { name: "stream-4000", workers: 4000, ..STREAM },
+    Scene { name: "live-10000", tenants: 250, in_flight: 10_000, ..LONE },
+    TARGETS,
+    Scene { name: "targets-faults", fault_gap: Some(4 * SECOND), ..TARGETS },
+    STACKED,
+    Scene { name: "stacked-faults", fault_gap: Some(500 * MILLISECOND), ..STACKED },
+    CELL,
+    Scene { name: "cell-sudden", cell: Some(Cell { pause: 0, ..GROWN }), ..CELL },
+    Scene { name: "cell-cold", cell: Some(Cell { warm: 0.0, ..GROWN }), ..CELL },
+    Scene { name: "cell-restless", cell: Some(Cell { lending_gap: SECOND / 8, ..GROWN }), ..CELL },
+    Scene {
+        name: "cell-warm",
+        cell: Some(Cell { warm: 1.0, pause: 0, lending_gap: 5 * SECOND }),
+        length: 600 * SECOND,
+        ..CELL
+    },
+    Scene {
+        name: "cell-quarter",
+        workers: 42,
+        rate: 0.625,
+        cell: Some(Cell { warm: 1.0, pause: 0, lending_gap: 2 * SECOND }),
+        length: 600 * SECOND,
+        ..CELL
+    },
+    TAIL,
+    Scene { name: "tail-39-63", fineness: Some([1; 3]), ..TAIL },
+    Scene { name: "tail-78-126", fineness: Some([2; 3]), ..TAIL },
+    Scene { name: "tail-78-252", fineness: Some([2, 2, 4]), ..TAIL },
+    Scene { name: "tail-156-252", fineness: Some([4; 3]), ..TAIL },
+    Scene { name: "tail-large", workers: 260, rate: 4.0, ..TAIL },
+    Scene { name: "tail-busy", rate: 4.0, ..TAIL },
+];

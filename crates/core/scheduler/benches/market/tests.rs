@@ -1,0 +1,47 @@
+//! What the model must show. Its time is virtual.
+
+#![allow(dead_code, reason = "only the benchmark prints every figure")]
+
+mod machine;
+mod scenes;
+mod store;
+mod world;
+
+use shardproof_scheduler::SECOND;
+
+use self::scenes::{Cell, SCENES, Scene};
+use self::world::{Tally, World};
+
+fn play(name: &str, seed: u8) -> (Scene, Tally) {
+    let scene = SCENES.into_iter().find(|it| it.name == name).unwrap();
+    (scene, World::new(scene, seed).play())
+}
+
+/// Of the jobs that arrive in the scene's second half.
+fn share_proved(name: &str, seed: u8) -> f64 {
+    let (scene, tally) = play(name, seed);
+    tally.jobs as f64 / scene.rate / (scene.length / 2 / SECOND) as f64
+}
+
+#[test]
+fn a_cell_that_starts_with_no_keys_keeps_up_with_its_load() {
+    for seed in 0..3 {
+        let share = share_proved("cell-cold", seed);
+        assert!(share > 0.9, "seed {seed}: {share}");
+    }
+}
+
+#[test]
+fn so_do_a_thousand_workers_in_the_second_minute_of_64_new_circuits() {
+    let share = share_proved("cold-1000", 0);
+    assert!(share > 0.9, "{share}");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_full_fleet_that_keeps_failing_meets_a_target_for_99_jobs_in_100() {
+    let (scene, Tally { latencies, .. }) = play("targets-faults", 0);
+    let late = latencies.iter().filter(|&&it| Some(it) > scene.target).count();
+    assert!(latencies.len() > 300);
+    assert!(100 * late <= latencies.len(), "known issue: {late} of {} are late", latencies.len());
+}
