@@ -2,7 +2,7 @@
 
 import itertools
 
-from answers import Seen, View, may_act, version
+from answers import WRITES, Seen, View, may_act, version
 from programs import SPANS, statement_digest
 
 
@@ -47,9 +47,12 @@ def judge_ends(view: View, owner: str, mode: str, seen: list[Seen]) -> None:
 def has_cause(view: View, owner: str, code: str, t0: float, t1: float) -> bool:
     """With only spans, a span's batches are live. One may end under it, or have a witness that spoils it."""
     passed = max((bound.low for bound in view.frontier[owner] if bound.t1 < t0), default=0)
+    calls = [call for op in WRITES for call in view.calls[op]]
     # A call that came after the backup is set aside, but its batch may have outlived the restore.
-    sent = (calls for (who, batch), calls in view.record.writes.items() if who == owner and batch >= passed)
-    calls = [call for call in itertools.chain(*sent) if call["t0"] < t1]
+    for batch, seen in list(view.seen.items()):
+        shown = {each.job["statement"] for each in seen if each.job and each.t1 > t0} - {None}
+        calls += [call for call in view.record.writes.get(batch, ()) if call.get("statement") in shown]
+    calls = [call for call in calls if call["who"] == owner and call["t0"] < t1 and call["batch"] >= passed]
     if code in ("inconsistent_witness", "unsatisfied_witness"):
         return any(call.get("quality") == "mixed" for call in calls)
     return code == "cancelled" and any(
