@@ -188,14 +188,19 @@ fn spans_that_come_one_at_a_time_get_a_whole_share_of_a_flooded_fleet() {
     let name = |at| if at == 0 { "north.spans".into() } else { format!("tenant-{at}") };
     let mut sent = [0; 24];
     let ended = |rig: &Rig, at| rig.ended.iter().filter(|it| it.0 / 1000 == at).count() as u64;
-    while ended(&rig, 1) < 20 {
-        for (at, sent) in (0..).zip(&mut sent) {
-            if *sent < ended(&rig, at) + if at == 0 { 1 } else { 16 } {
-                rig.submit(&name(at), 1000 * at + *sent);
-                *sent += 1;
+    let mut spans_by = |jobs| {
+        while ended(&rig, 1) < jobs {
+            for (at, sent) in (0..).zip(&mut sent) {
+                if *sent < ended(&rig, at) + if at == 0 { 1 } else { 16 } {
+                    rig.submit(&name(at), 1000 * at + *sent);
+                    *sent += 1;
+                }
             }
+            rig.wait(20 * MILLISECOND);
         }
-        rig.wait(20 * MILLISECOND);
-    }
-    assert!((17..=23).contains(&ended(&rig, 0)), "{} spans", ended(&rig, 0));
+        ended(&rig, 0)
+    };
+    // The others wait as newcomers once.
+    let (before, after) = (spans_by(2), spans_by(22));
+    assert!((17..=23).contains(&(after - before)), "{before} spans, and then {after}");
 }
