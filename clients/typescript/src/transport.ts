@@ -155,6 +155,8 @@ export class Transport {
   readonly #tls: object;
   #current = 0;
   readonly #overruns = new Map<string, number>();
+  /** A probe can queue behind the call's own bytes, so a call is cut only once at each coordinator. */
+  readonly #cut = new Set<string>();
   /** Shown with each call, so that a service whose stores have gone back learns of it. Each cell has its own. */
   readonly #marks = new Map<string, string>();
 
@@ -218,12 +220,14 @@ export class Transport {
   }
 
   /** A call may honestly take minutes. So it is ended from the side, once its coordinator answers no probe. */
-  async #watch(index: number, request: http.ClientRequest): Promise<void> {
+  async #watch(index: number, call: string, request: http.ClientRequest): Promise<void> {
     for (;;) {
       await sleep(PROBE_EVERY_MS, undefined, { ref: false });
       if (request.destroyed) return;
       await this.#onceAt(index, "GET", "/readyz", {}).catch((error) => {
-        if (error.cause instanceof Silent) request.destroy(new Error("it stopped answering"));
+        if (!(error.cause instanceof Silent) || request.destroyed) return;
+        this.#cut.add(call);
+        request.destroy(new Error("it stopped answering"));
       });
     }
   }
@@ -245,7 +249,8 @@ export class Transport {
     // With no agent, each call has its own connection, and so no other client's trust.
     const options = { method, headers, timeout, agent: false, ...this.#tls };
     const request = (url.protocol === "https:" ? https : http).request(url, options);
-    if (this.#urls.length > 1 && path !== "/readyz") void this.#watch(index, request);
+    const call = this.#urls[index] + path;
+    if (this.#urls.length > 1 && path !== "/readyz" && !this.#cut.has(call)) void this.#watch(index, call, request);
 
     let response, content;
     try {
@@ -285,6 +290,7 @@ export class Transport {
     if (!("shardproof-version" in response.headers)) {
       throw new Unreachable(`${url.host}: a proxy said ${status}, with no Shardproof-Version; is that the address of the API?`);
     }
+    this.#cut.delete(call);
     if (method !== "GET") this.#overruns.delete(path);
     const mark = response.headers["shardproof-mark"];
     if (typeof mark === "string" && (mark > known() || !known().startsWith(mark.slice(0, 16)))) this.#marks.set(cell, mark);

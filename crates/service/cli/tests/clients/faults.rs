@@ -107,7 +107,10 @@ impl Script {
                 script.heard.lock().unwrap().push(head);
                 answer =
                     &script.calls[script.heard.lock().unwrap().len().min(script.calls.len()) - 1];
-                sleep(if answer == SILENCE { FOR_EVER } else { script.delay }).await;
+                sleep(script.delay).await;
+            }
+            if answer == SILENCE {
+                sleep(FOR_EVER).await;
             }
             socket.write_all(answer.as_bytes()).await
         };
@@ -403,7 +406,12 @@ async fn check_freezing(run: impl AsyncFn(Vec<String>, &str, u64) -> String) {
         let urls = vec![format!("{scheme}://{}", frozen.local_addr().unwrap()), successor];
         timeout(FOR_EVER / 3, run(urls, "read", FOR_EVER.as_secs())).await.expect("it still waits")
     };
-    assert_eq!(tokio::join!(past("http"), past("https")), ("whole".into(), "whole".into()));
+    // A link that a call fills passes no probe either.
+    let (ready, delay) = (SILENCE.into(), Duration::from_secs(15));
+    let slow = Script { ready, delay, ..Script::leader(&[ours(200, "whole")]) }.serve().await;
+    let urls = vec![slow, Script::leader(&[refusal(503, "not_leader")]).serve().await];
+    let said = tokio::join!(past("http"), past("https"), run(urls, "read", LONG));
+    assert_eq!(<[_; 3]>::from(said), ["whole"; 3]);
 }
 
 fn header<'a>(head: &'a str, name: &str) -> &'a str {
