@@ -226,6 +226,11 @@ impl Ledger {
         self.live.keys().copied().collect()
     }
 
+    /// Whether a job is being proved, whose end will free its witness. One that waits for a span is not.
+    pub fn has_running_jobs(&self) -> bool {
+        self.tenants.values().flat_map(Tenant::live).any(|(.., job)| !job.follows)
+    }
+
     /// The earliest of the tenant's live jobs.
     pub fn next_deadline(&self, tenant: &str) -> Option<Time> {
         self.tenants.get(tenant)?.live().map(|(.., job)| job.deadline).min()
