@@ -13,3 +13,5 @@
 **Cost.** One more field in format 9. After `--off`, each batch in between is now a span by itself, unless `--from` says otherwise.
 
 **Tests.** `both_laws_hold_in_every_order`, and `a_span_passes_over_an_archived_batch_only_if_that_was_skipped`.
+
+That fix first took `--from` back by itself: after `span --from N` and `--off`, the next `span` began at the end of the proved spans. An independent review found that. It now begins at N, as `batches_that_were_left_out_stay_so_when_spans_go_off_and_on` shows.

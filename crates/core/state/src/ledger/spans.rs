@@ -89,12 +89,9 @@ impl Ledger {
         let tenant = self.tenant(name);
         let reach = tenant.spanning.reach();
         if tenant.spanning.mode == SpanMode::Off {
-            let usual = match reach.batches {
-                0 if tenant.spanning.has_begun() => {
-                    tenant.spanning.next_batch.min(tenant.next_batch)
-                }
-                0 => tenant.next_batch,
-                end => end,
+            let usual = match tenant.spanning.has_begun() {
+                true => tenant.spanning.next_batch.min(tenant.next_batch),
+                false => tenant.next_batch,
             };
             // No batch is in two spans, but an earlier `from` may be taken back.
             tenant.spanning.next_batch = from.unwrap_or(usual).max(reach.batches);
