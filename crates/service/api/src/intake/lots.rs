@@ -231,6 +231,12 @@ impl Stated<'_> {
     /// Every calculation here is a new pilot, so a calculator that has become slower gets more time.
     async fn measured(&self, witness: u16, time: Duration) -> Result<(), ApiError> {
         let (Upload { key, leader, .. }, pilots) = (self.upload, &self.calculators.pilots);
+        // All the batches that a tenant sends in a new term come here at once.
+        let mut _memory = None;
+        if pilots.get(&self.name()).is_none() {
+            let bytes = key.chunks.iter().map(|it| it.shard_bytes).sum();
+            _memory = Some(self.upload.allowance.packs.take(bytes).await);
+        }
         let examiner = match pilots.get(&self.name()) {
             Some(pilot) => Some(pilot.examiner),
             None => {
