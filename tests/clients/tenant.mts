@@ -50,6 +50,7 @@ if (task === "register") {
   const [circuit] = rest;
   await fails(Refused, "conflict", client.submit(circuit, 0, ["2.wtns"]));
   await fails(Error, "not a .wtns file", client.submit(circuit, 1, ["circuit"]));
+  await fails(Error, "must be its header", client.submit(circuit, 1, ["swapped.wtns"]));
   await fails(Error, "too short", client.submit(circuit, 1, ["short.wtns"]));
   await client.submit(circuit, 1, ["spoiled.wtns"]);
   await fails(NotPublished, "gate", client.proof(1));

@@ -58,6 +58,7 @@ match sys.argv[1:]:
     case ["mistakes", circuit]:
         fails(Refused, "conflict", lambda: client.submit(circuit, 0, "2.wtns"))
         fails(ValueError, "not a .wtns file", lambda: client.submit(circuit, 1, "circuit"))
+        fails(ValueError, "must be its header", lambda: client.submit(circuit, 1, "swapped.wtns"))
         fails(ValueError, "too short", lambda: client.submit(circuit, 1, "short.wtns"))
         client.submit(circuit, 1, "spoiled.wtns")
         fails(NotPublished, "gate", lambda: client.proof(1))

@@ -5,6 +5,7 @@ import type { JobStatus, NewUpload, Submission, UploadStatus } from "./types.js"
 
 /** In a .wtns file, after the header and the constant 1. */
 const PUBLIC_INPUTS_AT = 76 + 32;
+const [FIRST_SECTION_AT, VALUES_SECTION] = [12, 2];
 
 export async function publicInputs(source: Source, count: number): Promise<string[]> {
   const length = PUBLIC_INPUTS_AT + 32 * count;
@@ -15,6 +16,9 @@ export async function publicInputs(source: Source, count: number): Promise<strin
   }
   if (start.toString("latin1", 0, 4) !== "wtns" || start.length < length) {
     throw new Error(`${source.path} is not a .wtns file for this circuit`);
+  }
+  if (start[FIRST_SECTION_AT] === VALUES_SECTION) {
+    throw new Error(`the first section of ${source.path} must be its header, and is its values`);
   }
   return Array.from({ length: count }, (_, index) => {
     const littleEndian = start.subarray(PUBLIC_INPUTS_AT + 32 * index).subarray(0, 32);

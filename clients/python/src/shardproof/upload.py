@@ -7,6 +7,7 @@ from .types import JobStatus, NewUpload
 
 # In a .wtns file, after the header and the constant 1.
 PUBLIC_INPUTS_AT = 76 + 32
+FIRST_SECTION_AT, VALUES_SECTION = 12, 2
 
 
 def public_inputs(source: Source, count: int) -> list[str]:
@@ -16,6 +17,8 @@ def public_inputs(source: Source, count: int) -> list[str]:
             break
     if not start.startswith(b"wtns") or len(start) < length:
         raise ValueError(f"{source.path} is not a .wtns file for this circuit")
+    if start[FIRST_SECTION_AT] == VALUES_SECTION:
+        raise ValueError(f"the first section of {source.path} must be its header, and is its values")
     return [str(int.from_bytes(start[at : at + 32], "little")) for at in range(PUBLIC_INPUTS_AT, length, 32)]
 
 

@@ -90,11 +90,13 @@ impl Witness {
     pub fn from_start(bytes: Bytes) -> Result<Self> {
         let mut file = Cursor(&bytes);
         let sections = file.preamble("wtns", VERSION)?;
-        let (first, mut header) = file.section()?;
+        // Any other section may be longer than what has arrived.
+        let first = Cursor(file.0).u32()?;
         ensure!(
             first == HEADER_SECTION,
             "the first section of a .wtns file must be its header, and this one has type {first}"
         );
+        let (_, mut header) = file.section()?;
         header.field_header()?;
         let declared_len = header.u32()?;
         let (second, value_bytes) = (file.u32()?, file.u64()?);

@@ -98,6 +98,8 @@ impl Tenant {
         let public = (0..3).map(|it| format_public(&write(it).unwrap().public(2).unwrap()));
         let public = public.collect();
         let mut spoiled = fs::read(self.path("0.wtns")).unwrap();
+        let swapped = [&spoiled[..12], &spoiled[64..], &spoiled[12..64]].concat();
+        fs::write(self.path("swapped.wtns"), swapped).unwrap();
         let half = spoiled.len() / 2;
         fs::write(self.path("short.wtns"), &spoiled[..half]).unwrap();
         spoiled[half..].fill(1);

@@ -243,3 +243,13 @@ async fn a_tenant_lists_and_deletes_its_own_open_uploads() {
     assert_eq!(service.get("alice", &first).await.status, 404);
     service.get("alice", &second).await.ok();
 }
+
+#[tokio::test]
+async fn a_witness_whose_values_come_before_its_header_is_told_so() {
+    let service = Service::start(SMALL).await;
+    let file = service.witness_bytes(0);
+    let call = format!("PUT /v1/batches/0/witness?circuit={}", service.circuit);
+    let reply =
+        service.call("alice", &call, [&file[..12], &file[64..], &file[12..64]].concat()).await;
+    assert!(reply.text().contains("must be its header"), "{}", reply.text());
+}

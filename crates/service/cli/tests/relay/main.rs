@@ -1,6 +1,7 @@
 //! `shardproof relay` between a real cluster and anvil, or Hardhat.
 
 mod bad_nodes;
+mod circom;
 #[path = "../common/node.rs"]
 mod node;
 mod noir;

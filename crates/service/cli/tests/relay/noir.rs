@@ -8,7 +8,7 @@ use tokio::process::Command;
 use crate::rig::{Rig, eventually};
 
 /// Runs a tenant's command in the rig's folder, and returns its answer or its complaint.
-async fn run(rig: &Rig, status: i32, args: &str) -> String {
+pub async fn run(rig: &Rig, status: i32, args: &str) -> String {
     let service = rig.cluster.tenant("tollgate").unwrap();
     let mut command = Command::new(env!("CARGO_BIN_EXE_shardproof"));
     command.args(args.split(' ')).args(["--url", &service.urls.join(",")]);
@@ -39,6 +39,11 @@ async fn a_noir_rollup_reaches_its_contract_past_a_liar() {
     std::fs::write(rig.path("theft.json"), theft.to_string()).unwrap();
     let said = run(&rig, 1, &format!("{submit} 0 --input theft.json")).await;
     assert!(said.contains("the signature is wrong") && said.contains("ledger.nr:"), "{said}");
+
+    rig.example("../circuits/noir/make.mjs", &["poseidon2", "other", "--size=1", "--batches=1"]);
+    let other = "--program other/program.json --input other/0.json";
+    let said = run(&rig, 2, &format!("submit --circuit {id} --batch 0 {other}")).await;
+    assert!(said.contains("other/program.json is not the program"), "{said}");
 
     // The liar is the only worker until it is named.
     let operator = rig.cluster.operator().unwrap();

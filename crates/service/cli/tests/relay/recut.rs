@@ -50,3 +50,17 @@ async fn so_it_is_if_batches_have_no_proofs_of_their_own() {
     rig.run(0, "--spans --until 4").await;
     rig.expect(&[1, 2, 3, 7]).await;
 }
+
+#[tokio::test]
+async fn a_span_that_was_skipped_is_passed_over_and_its_batches_come_in_later_ones() {
+    let rig = Rig::start_without_workers(1 << 10).await;
+    let set = async |mode| rig.client.set_spans(SpanSettings { mode, from: None }).await.unwrap();
+    set(SpanMode::Only).await;
+    tokio::join!(rig.submit(0, &[0]), rig.submit(1, &[1]));
+    rig.client.submit_span(0, SpanRange { first: 0, last: 1 }).await.unwrap();
+    set(SpanMode::Off).await;
+    assert_eq!(set(SpanMode::Both).await.next_span, 1);
+    rig.cluster.fleet.add(vec![shardproof_lab::cluster::Role::Worker]).unwrap();
+    tokio::join!(crate::noir::run(&rig, 0, "span --until 2"), rig.run(0, "--spans --until 1"));
+    rig.expect(&[1]).await;
+}

@@ -210,12 +210,26 @@ impl Rig {
         Self::start_on(Anvil::hardhat, GATES, 2).await
     }
 
+    /// With no workers, and two coordinators on etcd and Garage.
+    pub async fn start_replicated(gates: u64) -> Self {
+        Self::start_with(Anvil::start, gates, 0, 2).await
+    }
+
     async fn start_on(node: impl AsyncFn(&Path) -> Anvil, gates: u64, workers: usize) -> Self {
+        Self::start_with(node, gates, workers, 1).await
+    }
+
+    async fn start_with(
+        node: impl AsyncFn(&Path) -> Anvil,
+        gates: u64,
+        workers: usize,
+        coordinators: usize,
+    ) -> Self {
         let folder = tempfile::tempdir().unwrap();
         let (dir, binary) = (folder.path(), Path::new(BINARY));
         let setup = OneMachine::new(binary, dir).setup(gates).unwrap();
         let config = ClusterConfig::new(binary, dir, setup, vec!["tollgate".into()]);
-        let cluster = Cluster::start(config).await.unwrap();
+        let cluster = Cluster::start(ClusterConfig { coordinators, ..config }).await.unwrap();
         cluster.fleet.add(vec![Role::Worker; workers]).unwrap();
         let client = Client::new(cluster.tenant("tollgate").unwrap()).unwrap();
 
