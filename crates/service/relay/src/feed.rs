@@ -2,12 +2,17 @@
 
 use std::time::Duration;
 
+use alloy_primitives::U256;
 use futures::stream::{self, BoxStream, StreamExt};
 use shardproof_client::{Client, Error, Follower};
 use shardproof_protocol::api::{ErrorCode, ProofPage};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
+
+use crate::queue::Batch;
 
 const PAUSE: Duration = Duration::from_millis(500);
+/// A feed that gives no page for so long is taken to have ended.
+const SILENCE: Duration = Duration::from_secs(5);
 
 pub(crate) enum Read {
     Page(ProofPage),
@@ -34,6 +39,21 @@ pub(crate) fn pages(client: &Client, first: u64) -> BoxStream<'_, Result<Read, E
         }
     };
     stream::try_unfold((client.follow(first), first), next).boxed()
+}
+
+/// The first batch from number `first` on that leads from `root` to another, if one is published.
+pub(crate) async fn starting_at(client: &Client, first: u64, root: U256) -> Option<Batch> {
+    let mut pages = pages(client, first);
+    loop {
+        if let Read::Page(page) = timeout(SILENCE, pages.next()).await.ok()??.ok()? {
+            let mut all = page.proofs.into_iter().filter_map(|it| Batch::new(it).ok());
+            let leads_on =
+                |it: &Batch| it.roots().is_ok_and(|(old, new)| old == root && new != root);
+            if let Some(batch) = all.find(leads_on) {
+                return Some(batch);
+            }
+        }
+    }
 }
 
 fn is_passing(error: &Error) -> bool {

@@ -44,7 +44,7 @@ pub(crate) enum Part {
     Whole,
     /// The end of a span whose start the contract has. It has no proof.
     Rest,
-    /// One batch of such a rest, with its own proof.
+    /// One batch of such a rest, with its own proof, or one that stands in for a lost batch.
     Piece,
 }
 
@@ -83,6 +83,18 @@ impl Batch {
         Ok((steps[0][0], steps[steps.len() - 1][1]))
     }
 
+    /// The hash of each witness's inputs.
+    fn witnesses(&self) -> impl Iterator<Item = B256> {
+        self.inputs.chunks(self.width).map(|witness| keccak256(packed(witness)))
+    }
+
+    /// What follows so many witnesses, if anything does.
+    fn rest(mut self, witnesses: usize) -> Option<Self> {
+        let inputs = self.inputs.split_off(witnesses * self.width);
+        let (statement, proof) = (keccak256(packed(&inputs)), Bytes::new());
+        (!inputs.is_empty()).then_some(Self { inputs, statement, proof, part: Part::Rest, ..self })
+    }
+
     pub(crate) fn bytes(&self) -> usize {
         self.proof.len() + 32 * self.inputs.len()
     }
@@ -98,6 +110,7 @@ impl Batch {
 pub(crate) struct Queue {
     /// Whether each must start at the root where the one before ends.
     has_roots: bool,
+    has_spans: bool,
     /// The contract's number for the first of `batches`.
     start: u64,
     batches: VecDeque<Batch>,
@@ -105,7 +118,7 @@ pub(crate) struct Queue {
     last: Option<(u64, U256)>,
     /// How many batches have been lost since.
     lost: u64,
-    /// The statements of all earlier positions.
+    /// The statements of all earlier positions, and of each witness of a span.
     earlier: BTreeSet<B256>,
     /// That of the batch which was refused for its root, if one was.
     refused: Option<B256>,
@@ -116,11 +129,25 @@ pub(crate) struct Queue {
 impl Queue {
     pub(crate) fn new(start: u64) -> Self {
         let (batches, last, lost, earlier, refused, refusal) = Default::default();
-        Self { has_roots: true, start, batches, last, lost, earlier, refused, refusal }
+        Self {
+            has_roots: true,
+            has_spans: false,
+            start,
+            batches,
+            last,
+            lost,
+            earlier,
+            refused,
+            refusal,
+        }
     }
 
     pub(crate) fn without_roots(start: u64) -> Self {
         Self { has_roots: false, ..Self::new(start) }
+    }
+
+    pub(crate) fn of_spans(self, has_spans: bool) -> Self {
+        Self { has_spans, ..self }
     }
 
     /// The batch before this position, if it is still here and the next depends on it.
@@ -158,6 +185,13 @@ impl Queue {
         true
     }
 
+    /// Puts a later batch in the place of a lost one before the first. It is then a repeat in its own.
+    pub(crate) fn replace_lost(&mut self, batch: Batch) {
+        self.batches[0].lost_before -= 1;
+        self.earlier.insert(batch.statement);
+        self.batches.push_front(Batch { part: Part::Piece, ..batch });
+    }
+
     /// If the refused batch has turned out to repeat a lost one, the number to read on from.
     pub(crate) fn take_back_refusal(&mut self) -> Option<u64> {
         self.refused.take_if(|it| self.earlier.contains(it))?;
@@ -165,16 +199,20 @@ impl Queue {
     }
 
     fn append(&mut self, published: PublishedProof) -> Result<(), String> {
-        let batch = Batch { lost_before: self.lost, ..Batch::new(published)? };
+        let mut batch = Batch { lost_before: self.lost, ..Batch::new(published)? };
         if self.has_roots {
             let (old_root, new_root) = batch.roots()?;
             let gap = self.last.filter(|(_, root)| *root != old_root);
             // A tenant gets a lost proof back by submitting its statement as a later batch.
-            if gap.is_some() && self.earlier.contains(&batch.statement) {
+            let repeats = batch.witnesses().take_while(|it| self.earlier.contains(it)).count();
+            let news = batch.inputs.get(repeats * batch.width).copied();
+            if gap.is_some() && (news.is_none() || self.earlier.contains(&batch.statement)) {
                 tracing::info!("batch {} repeats an earlier one, and is passed over", batch.number);
                 return Ok(());
             }
-            if let Some((last, root)) = gap.filter(|_| self.lost == 0) {
+            if self.has_spans && gap.is_some_and(|(_, root)| Some(root) == news) {
+                batch = batch.rest(repeats).expect("it has news");
+            } else if let Some((last, root)) = gap.filter(|_| self.lost == 0) {
                 self.refused = Some(batch.statement);
                 return Err(format!(
                     "it starts at root {old_root}, but batch {last} ends at {root}"
@@ -182,6 +220,7 @@ impl Queue {
             }
             self.last = Some((batch.number, new_root));
             self.earlier.insert(batch.statement);
+            self.earlier.extend(batch.witnesses().take_while(|_| self.has_spans));
         }
         self.lost = 0;
         self.batches.push_back(batch);
@@ -201,15 +240,13 @@ impl Queue {
                 hash.update(packed(witness));
                 hash.clone().finalize() == statement
             });
-            Some((at, (last? + 1) * batch.width))
+            Some((at, last? + 1))
         });
-        let Some((whole, inputs)) = found else { return false };
-        let mut last = self.batches.drain(..=whole).next_back().expect("it was found");
+        let Some((whole, witnesses)) = found else { return false };
+        let last = self.batches.drain(..=whole).next_back().expect("it was found");
         self.start += 1;
-        let inputs = last.inputs.split_off(inputs);
-        if !inputs.is_empty() {
-            let (statement, proof) = (keccak256(packed(&inputs)), Bytes::new());
-            self.batches.push_front(Batch { inputs, statement, proof, part: Part::Rest, ..last });
+        if let Some(rest) = last.rest(witnesses) {
+            self.batches.push_front(rest);
         }
         true
     }
@@ -227,5 +264,27 @@ impl Queue {
     pub(crate) fn since(&self, first: u64) -> impl Iterator<Item = &Batch> {
         let passed = first.checked_sub(self.start).map_or(usize::MAX, |passed| passed as usize);
         self.batches.iter().skip(passed)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_new_witnesses_of_a_span_that_begins_with_repeats_are_queued() {
+        let mut queue = Queue::new(0).of_spans(true);
+        for (batch, roots) in (0..).zip([["0", "1", "1", "2"], ["1", "2", "2", "3"]]) {
+            let (circuit, public) = (Digest::default(), roots.map(String::from).into());
+            queue.push(PublishedProof {
+                batch,
+                circuit,
+                witnesses: 2,
+                public,
+                proof: Default::default(),
+            });
+        }
+        let rest = queue.since(1).next().unwrap();
+        assert!(rest.part == Part::Rest && rest.inputs == [2, 3].map(U256::from));
     }
 }

@@ -1,5 +1,8 @@
 //! What must not stall the relay: limits of its node, a chain that stands still, and lost batches.
 
+mod lagging;
+mod spans;
+
 use serde_json::{Value, json};
 
 use crate::by_hand;
@@ -72,8 +75,8 @@ async fn a_batch_that_only_repeats_an_earlier_statement_is_passed_over() {
     rig.expect(&[0, 1, 2]).await;
 }
 
-#[tokio::test]
-async fn so_are_batches_that_a_restore_gave_up_if_the_contract_has_them() {
+/// Of seven batches, the contract has the first few, and a restore has given up some from 1 on.
+async fn given_up(posted: u64) -> Rig {
     let rig = Rig::start().await;
     let coordinator = &rig.cluster.coordinators[0];
     coordinator.process.restart_once_with(|it| it.flag("--recent-batches", "1")).unwrap();
@@ -82,7 +85,8 @@ async fn so_are_batches_that_a_restore_gave_up_if_the_contract_has_them() {
     for batch in 1..7 {
         rig.submit(batch, &[batch]).await;
     }
-    rig.run(0, "--until 7").await;
+    rig.client.wait(6).await.unwrap();
+    rig.run(0, &format!("--until {posted}")).await;
     let blobs = coordinator.disk.join("blobs");
     let archived =
         || std::fs::read_dir(blobs.join("archive/job/tollgate")).map_or(0, Iterator::count);
@@ -91,11 +95,29 @@ async fn so_are_batches_that_a_restore_gave_up_if_the_contract_has_them() {
     std::fs::remove_dir_all(&blobs).unwrap();
     rig.maintain("restore --replace --accept-loss --from").await;
     coordinator.process.restart().unwrap();
+    rig
+}
+
+#[tokio::test]
+async fn so_are_batches_that_a_restore_gave_up_if_the_contract_has_them() {
+    let rig = given_up(7).await;
     // The first of these repeats a lost one.
     rig.submit(7, &[2]).await;
     rig.submit(8, &[7]).await;
     rig.client.wait(8).await.unwrap();
     assert!(rig.run(0, "--until 8").await.contains("going on without batch"));
+}
+
+#[tokio::test]
+async fn those_that_it_lacks_are_posted_once_they_are_proved_as_later_batches() {
+    let rig = given_up(2).await;
+    for step in 2..8 {
+        rig.submit(5 + step, &[step]).await;
+    }
+    rig.client.wait(12).await.unwrap();
+    rig.run(0, "--until 3").await;
+    rig.run(0, "--until 8").await;
+    rig.expect(&[0, 1, 2, 3, 4, 5, 6, 7]).await;
 }
 
 #[tokio::test]

@@ -1,0 +1,47 @@
+//! Spans that do not simply follow those which the rollup has.
+
+use shardproof_protocol::api::{SpanMode, SpanRange, SpanSettings};
+
+use crate::rig::{Rig, eventually};
+
+/// Has a batch proved for each step, and a span for each list of them.
+async fn prove(rig: &Rig, spans: &[&[u64]]) {
+    rig.client.set_spans(SpanSettings { mode: SpanMode::Both, from: None }).await.unwrap();
+    let mut batches = 0..;
+    for (span, steps) in (0..).zip(spans) {
+        let first = batches.start;
+        for (&step, batch) in steps.iter().zip(&mut batches) {
+            rig.submit(batch, &[step]).await;
+        }
+        let range = SpanRange { first, last: batches.start - 1 };
+        rig.client.wait(range.last).await.unwrap();
+        eventually("the span is taken", async || rig.client.submit_span(span, range).await.is_ok())
+            .await;
+        rig.client.spans().wait(span).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_repeated_batch_is_passed_over_as_a_span_of_its_own() {
+    let rig = Rig::start().await;
+    prove(&rig, &[&[0, 1], &[0], &[2, 3]]).await;
+    rig.run(0, "--spans --until 2").await;
+    rig.expect(&[1, 3]).await;
+}
+
+#[tokio::test]
+async fn a_start_that_was_shortened_goes_on_after_a_restore_has_cut_the_spans_anew() {
+    let rig = Rig::start().await;
+    rig.maintain("backup --out").await;
+    prove(&rig, &[&[0], &[1]]).await;
+    rig.run(0, "--spans --until 2").await;
+    let coordinator = &rig.cluster.coordinators[0];
+    coordinator.process.kill();
+    std::fs::remove_dir_all(&coordinator.disk).unwrap();
+    rig.maintain("restore --replace --accept-loss --from").await;
+    coordinator.process.restart().unwrap();
+    prove(&rig, &[&[0, 1], &[2], &[3]]).await;
+    rig.run(0, "--spans --from 2 --at 2 --until 3").await;
+    rig.run(0, "--spans --from 1 --at 1 --until 4").await;
+    rig.expect(&[0, 1, 2, 3]).await;
+}
