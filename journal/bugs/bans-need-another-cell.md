@@ -17,6 +17,10 @@
 
 Bans are not kept on the coordinators' disks. After a restore they would mark workers as faulty with no verdict or evidence to show.
 
-**Cost.** One small record for each convict in each other cell, which is never archived. One synced file on each coordinator for each revocation. A revocation outlasts a restore only if a coordinator that has kept its disk leads, which is still open. A standby has no way yet to hand its copy to the leader.
+**Cost.** One small record for each convict in each other cell, which is never archived. One synced file on each coordinator for each revocation.
+
+**A standby's copy.** At first only a leader's copy counted. A standby now posts the revocations that cell 0's register lacks, and a restored leader reads that notice each second. Until then such a worker can join. `a_standby_hands_its_copy_of_a_revocation_to_a_restored_leader` shows it.
+
+**Still open.** If both stores and every coordinator's disk are lost, the service has no copy left, and is just as if the ticket had never been revoked. Only refusing all earlier tickets would be safe, and that shuts out the honest fleet. `shardproof market` revokes again as soon as it sees such a worker.
 
 **Tests.** `cells/outages.rs` in the operator's tests.

@@ -11,6 +11,7 @@ mod homes;
 mod liaison;
 mod plan;
 mod progress;
+mod reminders;
 mod revocations;
 mod shares;
 mod site;
@@ -185,6 +186,7 @@ impl Cells {
                 failed = open_all => failed,
                 never = self.spread() => never,
                 never = self.watch_reach() => never,
+                never = self.exchange_reminders() => never,
             }
         };
         futures::try_join!(until_shutdown, running.map(Ok)).map(drop)

@@ -13,7 +13,7 @@ use shardproof_protocol::api::{Revocation, WorkerState};
 use shardproof_protocol::{Identity, KeyFile, Ticket};
 
 use super::{Service, TENANTS};
-use crate::rig::until;
+use crate::rig::{PATIENCE, until};
 
 const EXPIRES: u64 = 1 << 40;
 
@@ -152,6 +152,29 @@ async fn a_ticket_stays_revoked_after_a_restore_from_an_earlier_backup() {
     for loses_copy_earlier in [false, true] {
         assert!(!is_let_in_after_a_restore(loses_copy_earlier, false).await);
     }
+}
+
+/// The standby's file stands for a revocation that the restore has lost.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_standby_hands_its_copy_of_a_revocation_to_a_restored_leader() {
+    let service = Service::start_with(1, 0, |plan| {
+        plan.coordinators = 2;
+        plan.coordinator_command.extend(by_ticket());
+    });
+    let service = service.await;
+    let [leader, standby] = &service.cluster.coordinators[..] else { unreachable!() };
+    [leader, standby].iter().for_each(|it| it.process.kill());
+    let mut restore = tokio::process::Command::new(env!("CARGO_BIN_EXE_shardproof"));
+    restore.args(["restore", "--dir"]).arg(&leader.disk).kill_on_drop(true);
+    restore.envs(service.cluster.stores.as_ref().unwrap().environment());
+    assert!(tokio::time::timeout(PATIENCE, restore.status()).await.unwrap().unwrap().success());
+    leader.process.restart().unwrap();
+    let (worker, Revocation { worker: address, expires }) = service.worker_with_a_ticket();
+    until("the worker to join", async || service.has_a_worker_in(0).await).await;
+    let kept = json!({ address.to_string(): expires }).to_string();
+    fs::write(standby.disk.join("seen-marks.revoked"), kept).unwrap();
+    standby.process.restart().unwrap();
+    until("it is out", async || refusals(&worker) > 0 && !service.has_a_worker_in(0).await).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
