@@ -13,7 +13,7 @@
 | `AWS_VIRTUAL_HOSTED_STYLE_REQUEST` | It dropped `--s3-bucket` from every URL. |
 | `AWS_SESSION_TOKEN` | Another key's token went to the store, with the key of `--s3-access-key`. |
 | `AWS_SKIP_SIGNATURE` | That key was not used. |
-| `PRIVATE_KEY`, `SIGNER_URL`, `SHARDPROOF_ROLLUP`, `SHARDPROOF_REGISTRY`, `SHARDPROOF_TICKET`, `SHARDPROOF_MARKET_URL` | Each made a command refuse an option that excludes it, such as `--keystore`. |
+| `PRIVATE_KEY`, `SIGNER_URL`, `SHARDPROOF_ROLLUP`, `SHARDPROOF_REGISTRY`, `SHARDPROOF_TICKET`, `SHARDPROOF_MARKET_URL`, `SHARDPROOF_MARKET`, `SHARDPROOF_OPEN_ADMISSION` | Each made a command refuse an option that excludes it, such as `--keystore`. |
 
 **Fix.** The settings now fix the endpoint, the bucket, the region and the key, after the library has read the environment. Before any command line is parsed, the variables of the options that it rules out are removed.
 
@@ -22,4 +22,4 @@ Reading no variable at all would be simpler. But the manual promises `AWS_*` for
 
 **Cost.** A temporary key must be given whole in `AWS_*`. Each command line is parsed twice.
 
-**Tests.** Both of `api/environment.rs`.
+**Tests.** Both of `api/environment.rs`, and `either_rule_of_admission_beats_the_variable_of_the_other`.

@@ -5,6 +5,9 @@ use std::ffi::OsString;
 use clap::parser::ValueSource;
 use clap::{Arg, ArgMatches, Command};
 
+/// These exclude each other too. Clap is not told, since it would refuse a variable that says `false`.
+const ADMISSIONS: [&str; 2] = ["market", "open_admission"];
+
 /// The command, without the variables of the options that `args` rule out.
 pub fn without_overruled_variables(command: Command, args: &[OsString]) -> Command {
     let mut lenient = command.clone().ignore_errors(true);
@@ -37,7 +40,8 @@ fn overrule(mut command: Command, parsed: &Command, given: &ArgMatches) -> Comma
 
 fn exclude_each_other(command: &Command, one: &Arg, other: &Arg) -> bool {
     let mut choices = command.get_groups().filter(|&group| !group.clone().is_multiple());
-    command.get_arg_conflicts_with(one).contains(&other)
+    one != other && [one, other].iter().all(|arg| ADMISSIONS.contains(&arg.get_id().as_str()))
+        || command.get_arg_conflicts_with(one).contains(&other)
         || command.get_arg_conflicts_with(other).contains(&one)
         || choices
             .any(|it| [one, other].iter().all(|arg| it.get_args().any(|id| id == arg.get_id())))

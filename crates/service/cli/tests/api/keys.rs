@@ -34,6 +34,31 @@ async fn says(process: &Process, words: &str) {
     eventually(words, async || fs::read_to_string(process.log()).unwrap().contains(words)).await;
 }
 
+#[tokio::test]
+async fn either_rule_of_admission_beats_the_variable_of_the_other() {
+    let market = "0x0000000000000000000000000000000000000001";
+    for (option, variable, value) in [
+        (format!("--market={market}"), "SHARDPROOF_OPEN_ADMISSION", "true"),
+        ("--open-admission".into(), "SHARDPROOF_MARKET", market),
+    ] {
+        let (folder, api) = (configured(), free_port().unwrap());
+        let command = format!(
+            "coordinator --srs @srs --allow-insecure-setup --advertise http://here --dir @data --found \
+             --api 127.0.0.1:{api} --gateway 127.0.0.1:0 --tenants @config/tenants.toml \
+             --tls-cert @config/coordinator.pem --tls-key @config/coordinator.key {option}"
+        );
+        let command = command.replace('@', &folder.path("").display().to_string());
+        let launch = Launch::new(env!("CARGO_BIN_EXE_shardproof"), folder.path("log"));
+        let process = launch.args(command.split_whitespace()).env(variable, value).start().unwrap();
+        eventually("it serves", async || {
+            assert!(process.is_running(), "{}", fs::read_to_string(process.log()).unwrap());
+            let answer = reqwest::get(format!("http://127.0.0.1:{api}/readyz")).await;
+            answer.is_ok_and(|it| it.status().is_success())
+        })
+        .await;
+    }
+}
+
 #[test]
 fn identity_makes_a_key_only_when_asked() {
     let folder = Folder::new();
