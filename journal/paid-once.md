@@ -11,7 +11,7 @@
 
 ## What is owed
 
-A run's first receipt is paid, less the claims that were paid in full before it (`Settled::advance`). `Tally` applies that to files, and the market's books to [an entry for each run](bugs/paid-is-ignored.md).
+A run's first receipt is paid, less the claims that were paid in full before it (`Settled::rest`). `Tally` applies that to files, and the market's books to [an entry for each run](bugs/paid-is-ignored.md).
 Anything more is a claim, which `Hearing` decides. It moved from the command into `protocol`, so that one test can drive both.
 
 We first meant the market to call `Tally` on its files at each start. That reads every receipt that there ever was, so the books keep each run's costs instead.
@@ -27,4 +27,19 @@ It also showed that the manual let a market drop files too soon. A run that a re
 We tried to make `claim` refuse a run that has ended twice unless the files reach back before its start. That left honest work unpaid in the next history that was drawn.
 Nothing in the files that remain tells what was dropped. So `claim` [checks what it can](bugs/paid-claim-stands-again.md), and the manual now says how long to keep files after a restore.
 
-The same holds for a claim that is checked against the restored feed alone, where `shardproof market` has paid by receipts that the feed has lost. The manual now names the market's own files for that.
+## Receipts that both have lost
+
+We hoped that one function for what is owed would end the last two bugs. It could not, since each lacked a fact and not a rule: [`claim` did not know what the contract had paid](bugs/claim-for-what-the-contract-paid.md), and [nor did rebuilt books](bugs/lost-receipts-swallow-later-pay.md). Only the first and the last option were built.
+
+| where the fact could come from | result |
+|---|---|
+| What each worker has collected | Undone. A sum names no run, so its claim stood too. |
+| Each post's leaves, and its place in each feed | A run that was live in the backup ends again, and would be paid twice. Under load there always is one. |
+| Those, and the id of each run | It costs at least 128 gas for each run and each key in a post. A rebuild still cannot tell which `--paid` files a leaf allowed for. |
+| The market hears and pays all claims | An operator who pays them by hand, as the manual says, would pay twice. |
+| **The books answer `claim`, and take back lost receipts from payslips** | Every payment keeps the name of its run. It costs no gas. |
+
+## On real processes
+
+`tests/pay/run.py` has two cells, lots, liars, three judges and a market, behind a node that limits, lags and loses answers. Each act has five kills, a backup and a restore. Between acts the price changes, or the books are lost or put back.
+Its own audit adds up each honest worker's record, and holds that against the claims, `tally` and the chain, run by run. On 423fa56 it found both bugs above, one at a time.

@@ -14,8 +14,8 @@ And it counted whatever a worker had collected as earned, which paid lost receip
 
 **Options.** Refusing old books leaves no way on. Posting each worker's sum would be exact even for lost receipts, but costs gas for every key that ever earned. Events have no price, and many nodes limit logs.
 
-**Cost.** 96 bytes in each post for each cell and change of price. A rebuild needs a node that has the last post's block.
+**Cost.** [About 7 bytes](prices-outgrow-a-post.md) in each post for each cell and change of price. A rebuild needs a node that has the last post's block.
 
-**Still open.** Posts of earlier versions have no prices. If earlier books had several, their receipts are rebuilt at the last. If the books and the service have both lost a receipt, its pay comes out of later pay until its worker makes a claim.
+**Still open.** Posts of earlier versions have no prices. If earlier books had several, their receipts are rebuilt at the last.
 
 **Tests.** `rebuilt_books_keep_the_price_that_each_receipt_was_paid_at`, and the unit tests of `prices.rs` and `books/`.

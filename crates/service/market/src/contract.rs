@@ -163,6 +163,11 @@ impl Contract {
         Ok(Self { node: connect(&url)?, address, url })
     }
 
+    /// Tells it from every other deployment.
+    pub fn name(&self, terms: &Terms) -> String {
+        format!("{} on chain {}", self.address, terms.chain)
+    }
+
     /// `None` if the node has no contract there.
     pub(crate) async fn terms_if_deployed(&self) -> Result<Option<Terms>> {
         let chain = self.node.get_chain_id().await.map_err(|error| self.describe(error))?;

@@ -1,19 +1,22 @@
 //! Calling a market's HTTP counter. Its callers need not trust it: the coordinators check a ticket,
 //! the contract checks a path, and a judge replays a bundle.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use alloy_primitives::{B256, U256};
 use anyhow::{Context, Result, ensure};
 use reqwest::{Method, RequestBuilder};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use shardproof_protocol::{Address, Ticket};
+use shardproof_protocol::{Address, Id, Says, SignedNote, Ticket};
 use shardproof_relay::Url;
 
 use crate::Vote;
 use crate::plea::{Holding, Pass, Plea, SEALED_BYTES};
 
 const TIMEOUT: Duration = Duration::from_secs(20);
+/// So many fit in one call.
+const RUNS_AT_ONCE: usize = 400;
 
 /// One worker's pay, in wei.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -49,6 +52,34 @@ impl Counter {
     /// What the market's books say of this worker.
     pub async fn pay(&self, worker: Address) -> Result<Pay> {
         self.call(self.http.get(format!("{}/v1/pay/{worker}", self.url))).await
+    }
+
+    /// Those of the `runs` that the market's books count for this worker, each with its cost.
+    pub async fn counted(&self, worker: Address, runs: &[Id]) -> Result<BTreeMap<Id, u64>> {
+        let mut all = BTreeMap::new();
+        for runs in runs.chunks(RUNS_AT_ONCE) {
+            let request = self.http.post(format!("{}/v1/runs/{worker}", self.url)).json(runs);
+            all.append(&mut self.call(request).await?);
+        }
+        Ok(all)
+    }
+
+    /// Shows the market those of this worker's payslips that its books lack. If it counts any,
+    /// returns how long it may take to post them.
+    pub async fn remind(&self, worker: Address, notes: &[SignedNote]) -> Result<Option<Duration>> {
+        let payslips = Vec::from_iter(notes.iter().filter_map(|it| match &it.note.says {
+            Says::Payslip(payslip) if it.note.worker == worker => Some((it, payslip.earned())),
+            _ => None,
+        }));
+        let runs = Vec::from_iter(payslips.iter().map(|(it, _)| it.note.job.run));
+        let (counted, mut wait) = (self.counted(worker, &runs).await?, None);
+        for (signed, earned) in payslips {
+            if earned > counted.get(&signed.note.job.run).copied().unwrap_or(0) {
+                let request = self.http.post(format!("{}/v1/payslips", self.url)).json(signed);
+                wait = wait.or(self.call(request).await?);
+            }
+        }
+        Ok(wait.map(Duration::from_secs))
     }
 
     /// The market keeps it in memory, so a judge repeats it until the worker is accused.

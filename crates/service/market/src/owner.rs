@@ -1,13 +1,19 @@
 //! What a worker's owner does. Each step can be repeated after an interruption.
 
+use std::time::Duration;
+
 use alloy_primitives::{TxHash, U256};
 use alloy_sol_types::SolValue;
 use anyhow::{Result, bail, ensure};
 use shardproof_accountable::Domain;
-use shardproof_protocol::{Address, Identity};
+use shardproof_protocol::{Address, Identity, SignedNote};
+use tokio::time::{sleep, timeout};
 
 use crate::sheet::root_of;
 use crate::{Contract, Counter, Pay, Standing, Wallet, Worker, calls, ether};
+
+/// For a post that is due, to be mined.
+const LONGEST_WAIT: Duration = Duration::from_secs(60);
 
 /// Stakes this key, and makes the wallet its owner. `amount` confirms what the contract asks for.
 pub async fn deposit(
@@ -41,6 +47,26 @@ pub async fn pay(contract: &Contract, market: &Counter, worker: Address) -> Resu
         true => pay,
         false => Pay { earned: pay.earned, ..Pay::default() },
     })
+}
+
+/// Gives the market back what it has lost of these payslips, and waits for their post if that is near.
+pub async fn remind(market: &Counter, worker: Address, notes: &[SignedNote]) -> Result<()> {
+    let Some(wait) = market.remind(worker, notes).await? else { return Ok(()) };
+    tracing::info!("the market had lost some of this pay, and posts it within {wait:?}");
+    let posted = async {
+        let mut earned = None;
+        while !market
+            .pay(worker)
+            .await
+            .is_ok_and(|it| it.posted >= *earned.get_or_insert(it.earned))
+        {
+            sleep(Duration::from_secs(1)).await;
+        }
+    };
+    if wait >= LONGEST_WAIT || timeout(LONGEST_WAIT, posted).await.is_err() {
+        tracing::info!("collect again after that post");
+    }
+    Ok(())
 }
 
 /// Sends the owner the posted pay that it has not had. Returns that, in wei.

@@ -40,11 +40,17 @@ impl Chain {
     }
 
     /// Whether it has every receipt from number `first` to the end that `closed` names, and reaches
-    /// back before the histories `since`.
-    pub(crate) fn covers(&self, first: u64, closed: &Closed, since: &BTreeSet<Id>) -> bool {
-        let mut feeds = self.cells.values();
+    /// back before the histories `since`. Notes of earlier versions need not tell the `cell`.
+    pub(crate) fn covers(
+        &self,
+        cell: Option<u32>,
+        first: u64,
+        closed: &Closed,
+        since: &BTreeSet<Id>,
+    ) -> bool {
+        let own = self.cells.iter().filter(|it| cell.is_none_or(|cell| cell == *it.0));
+        let mut feeds = own.map(|it| it.1);
         match closed.last {
-            // Nothing tells which cell's feed is empty.
             None => closed.receipts == 0 && feeds.all(|feed| feed.has(0)),
             Some(_) => feeds.any(|feed| feed.leads_to(first, closed) && feed.predates(since)),
         }

@@ -45,6 +45,8 @@ pub struct Promised {
     pub closed: Vec<Closed>,
     /// The histories in which it said so.
     closed_in: BTreeSet<Id>,
+    /// That of the run, if a note tells it.
+    cell: Option<u32>,
     /// The notes of accepted answers that state terms.
     on_terms: Vec<(Terms, Vec<Accepted>)>,
 }
@@ -75,6 +77,10 @@ pub struct Settled {
     /// What earlier claims of this worker had paid for the run, so a later one never equals them.
     #[serde(default)]
     pub paid_before: u64,
+    /// Unless it is in full, the claim was for all beyond this, which a receipt had credited.
+    /// Earlier versions did not say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub beyond: Option<u64>,
     /// As in its [`Shortfall`]. These two tell apart the claims of versions with no `paid_before`.
     #[serde(default)]
     pub receipt: u64,
@@ -89,16 +95,22 @@ impl Settled {
         claims.into_iter().fold(0, |sum, claim| claim.cost.saturating_add(sum))
     }
 
-    /// The part of that which is set off against the run's receipt.
-    pub fn advance<'a>(claims: impl IntoIterator<Item = &'a Self>) -> u64 {
+    /// What is still owed to a worker whom a run's receipt credits with `earned`.
+    pub fn rest<'a>(earned: u64, claims: impl IntoIterator<Item = &'a Self> + Clone) -> u64 {
+        let most = claims.clone().into_iter().filter_map(|it| it.beyond).max();
+        earned.min(most.unwrap_or(earned)).saturating_sub(Self::advance(claims))
+    }
+
+    /// The part of their total that is set off against the run's receipt.
+    fn advance<'a>(claims: impl IntoIterator<Item = &'a Self>) -> u64 {
         Self::total(claims.into_iter().filter(|claim| claim.in_full))
     }
 }
 
 impl Promised {
     fn new(job: JobName) -> Self {
-        let (accepted, payslips, closed, closed_in, on_terms) = Default::default();
-        Self { job, accepted, payslips, closed, closed_in, on_terms }
+        let (accepted, payslips, closed, closed_in, cell, on_terms) = Default::default();
+        Self { job, accepted, payslips, closed, closed_in, cell, on_terms }
     }
 
     /// Sorts notes by worker and run. The caller has checked their signatures.
@@ -111,10 +123,15 @@ impl Promised {
                     promised.accepted.extend(answers);
                     promised.on_terms.extend(terms.clone().map(|it| (it, answers.clone())));
                 }
-                Says::Payslip(payslip) => promised.payslips.push(payslip.clone()),
+                Says::Payslip(payslip) => {
+                    promised.payslips.push(payslip.clone());
+                    promised.cell = Some(payslip.cell);
+                }
                 Says::Closed(closed) => {
                     promised.closed.push(*closed);
                     promised.closed_in.extend(terms.iter().map(|it| it.stamp.deployment));
+                    let names_cell = terms.as_ref().is_some_and(|it| it.stamp.at != 0);
+                    promised.cell = promised.cell.or(names_cell.then_some(job.batch as u32));
                     continue;
                 }
             }
@@ -159,7 +176,8 @@ impl Promised {
             });
             (closed.receipts, BTreeSet::from_iter(lost.flat_map(|it| &it.1).copied()))
         };
-        let shown = self.closed.iter().filter(|it| chain.covers(first, it, &self.closed_in));
+        let shown =
+            self.closed.iter().filter(|it| chain.covers(self.cell, first, it, &self.closed_in));
         let most = shown.map(lost_by).max_by_key(|(_, lost)| lost.len());
         let (receipt, lost) =
             most.filter(|(_, lost)| !lost.is_empty() || !self.payslips.is_empty())?;
@@ -368,6 +386,27 @@ mod tests {
                 [is_owed; 2]
             );
         }
+    }
+
+    #[test]
+    fn a_run_that_an_empty_feed_has_lost_needs_no_old_file_of_another_cell() {
+        let receipt = Receipt { number: 3, tenant: "north".into(), ..Receipt::default() };
+        let mut chain = Chain::default();
+        chain.add(&SignedReceipt::sign(&Identity::from_seed([1; 32]), receipt));
+        let note = |batch, says, at| Note {
+            worker: Address::default(),
+            job: JobName { tenant: String::new(), batch, run: Id::default() },
+            says,
+            terms: Some(Terms::of_history(Id::default(), at)),
+        };
+        let closed =
+            Closed { stamp: Stamp { at: 51, ..Stamp::default() }, receipts: 0, last: None };
+        let is_lost = |cell| {
+            let accepted = note(7, Says::Accepted(vec![Accepted(5, 1, 1)]), 50);
+            let mut all = Promised::gather(&[accepted, note(cell, Says::Closed(closed), 51)]);
+            all.pop_first().unwrap().1.write_off(&chain).is_some()
+        };
+        assert_eq!([0, 1].map(is_lost), [false, true]);
     }
 
     #[test]

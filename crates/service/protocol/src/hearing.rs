@@ -21,6 +21,8 @@ struct Case {
     /// The worker's part of each receipt of the run. The first is the one that was paid.
     paid: Vec<Payslip>,
     settled: BTreeSet<Settled>,
+    /// What a contract pays for the run.
+    counted: Option<u64>,
 }
 
 /// What a worker is owed for one run.
@@ -38,6 +40,9 @@ pub struct Owed {
     pub in_full: bool,
     /// See [`Settled::paid_before`].
     pub paid_before: u64,
+    /// See [`Settled::beyond`].
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub beyond: Option<u64>,
     /// The service has lost the run.
     pub lost: bool,
 }
@@ -47,8 +52,8 @@ impl Hearing {
     pub fn new(promises: BTreeMap<(Address, Id), Promised>) -> Self {
         let mut cases = BTreeMap::<_, BTreeMap<_, _>>::new();
         for ((worker, run), promised) in promises {
-            let (paid, settled) = Default::default();
-            cases.entry(run).or_default().insert(worker, Case { promised, paid, settled });
+            let (paid, settled, counted) = Default::default();
+            cases.entry(run).or_default().insert(worker, Case { promised, paid, settled, counted });
         }
         Self { cases, chain: Chain::default(), convicts: BTreeSet::new() }
     }
@@ -63,10 +68,23 @@ impl Hearing {
 
     /// One that is given twice counts once.
     pub fn add_settled(&mut self, claim: Settled) {
-        let case = self.cases.get_mut(&claim.run).and_then(|run| run.get_mut(&claim.worker));
-        if let Some(case) = case {
+        if let Some(case) = self.case(claim.worker, claim.run) {
             case.settled.insert(claim);
         }
+    }
+
+    /// Those of this worker's notes.
+    pub fn runs(&self, worker: Address) -> Vec<Id> {
+        self.cases.iter().filter(|it| it.1.contains_key(&worker)).map(|it| *it.0).collect()
+    }
+
+    /// A contract pays this `cost`, by a receipt that need not be among those added.
+    pub fn add_counted(&mut self, worker: Address, run: Id, cost: u64) {
+        self.case(worker, run).into_iter().for_each(|case| case.counted = Some(cost));
+    }
+
+    fn case(&mut self, worker: Address, run: Id) -> Option<&mut Case> {
+        self.cases.get_mut(&run)?.get_mut(&worker)
     }
 
     /// A restore may have lost the receipt that forfeited its worker.
@@ -77,11 +95,14 @@ impl Hearing {
     /// What a market that `pays` so owes, and the runs that may yet get a receipt.
     pub fn decide(self, pays: Measure) -> (Vec<Owed>, Vec<JobName>) {
         let (mut owed, mut without_receipt) = (Vec::new(), Vec::new());
-        for (worker, Case { mut promised, paid, settled }) in self.cases.into_values().flatten() {
+        for (worker, case) in self.cases.into_values().flatten() {
+            let Case { mut promised, paid, settled, counted } = case;
             let (in_full, JobName { tenant, batch, .. }) = (paid.is_empty(), &promised.job);
             // A liar has only one verdict.
             let mut verdicts = self.convicts.iter().filter(|it| it.0 == worker);
-            if verdicts.any(|it| in_full || (&it.1, it.2) == (tenant, *batch)) {
+            let is_liar = verdicts.any(|it| in_full || (&it.1, it.2) == (tenant, *batch));
+            // Or the receipt that has judged its answers is not here.
+            if is_liar || in_full && counted.is_some() {
                 promised.void_accepted();
             }
             let displaced = in_full.then(|| promised.displaced(&self.chain)).flatten();
@@ -92,10 +113,15 @@ impl Hearing {
                 continue;
             };
             let later = paid.get(1..).unwrap_or_default();
+            let (paid_before, mut settled) = (Settled::total(&settled), settled);
+            if let cost @ 1.. = Settled::rest(counted.unwrap_or(0), &settled) {
+                settled.insert(Settled { cost, in_full: true, ..Settled::default() });
+            }
             if let Some(shortfall) = promised.shortfall_after(first, later, &settled, pays) {
-                let (job, paid_before, lost) =
-                    (promised.job, Settled::total(&settled), lost.is_some());
-                owed.push(Owed { worker, job, shortfall, in_full, paid_before, lost });
+                let (job, lost) = (promised.job, lost.is_some());
+                let beyond = paid.first().map(Payslip::earned).max(counted);
+                let in_full = beyond.is_none();
+                owed.push(Owed { worker, job, shortfall, in_full, paid_before, beyond, lost });
             }
         }
         (owed, without_receipt)

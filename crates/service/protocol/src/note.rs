@@ -17,8 +17,8 @@ pub struct Note {
     pub job: JobName,
     /// What is stated.
     pub says: Says,
-    /// With accepted answers, and with a `closed` note for its [history](Terms::of_history). Earlier
-    /// versions stated none.
+    /// Those of accepted answers, or another note's [history](Terms::of_history). Earlier versions
+    /// stated none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub terms: Option<Terms>,
 }
@@ -35,10 +35,10 @@ pub struct Terms {
 }
 
 impl Terms {
-    /// Those of a `closed` note, which name only the history in which it is written. They have no
-    /// field of their own for that, since a worker stores only the fields that it knows.
-    pub fn of_history(history: Id) -> Self {
-        Self { stamp: Stamp { deployment: history, at: 0 }, ..Self::default() }
+    /// Those of a payslip or a `closed` note, which name only its history and when it is written. They
+    /// have no field of their own for that, since a worker stores only the fields that it knows.
+    pub fn of_history(history: Id, at: u64) -> Self {
+        Self { stamp: Stamp { deployment: history, at }, ..Self::default() }
     }
 }
 
@@ -71,6 +71,7 @@ pub enum Says {
     /// The run has its receipt.
     Payslip(Payslip),
     /// The run is over or lost. The service then knows only its id, so the note names no tenant.
+    /// If its terms have a time, it has the cell in place of a batch.
     Closed(Closed),
 }
 

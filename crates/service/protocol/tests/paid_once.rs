@@ -169,7 +169,12 @@ impl World {
         (self.history, self.forked_up_to) = (history, self.forked_up_to.max(closed.receipts));
         for (worker, run) in Vec::from_iter(self.answered.keys().copied()) {
             if self.stores.live.iter().all(|it| it.0 != run) {
-                self.tell(worker, run, Says::Closed(closed), Some(Terms::of_history(history)));
+                self.tell(
+                    worker,
+                    run,
+                    Says::Closed(closed),
+                    Some(Terms::of_history(history, closed.stamp.at)),
+                );
             }
         }
     }

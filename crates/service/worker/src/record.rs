@@ -56,11 +56,33 @@ pub struct Answered(pub u32, pub u32, pub u64);
 
 /// The entries of a record, from so many bytes before its end. A line that a crash cut short is left out.
 pub fn read_record(path: &Path, bytes: u64) -> io::Result<Vec<Entry>> {
+    entries(path, bytes)?.collect()
+}
+
+/// A record's notes of the runs whose receipts a restore may have lost.
+pub fn in_doubt(path: &Path) -> io::Result<Vec<SignedNote>> {
+    let (mut runs, mut notes) = (BTreeSet::new(), Vec::new());
+    for entry in entries(path, u64::MAX)? {
+        if let Entry::InDoubt(more) = entry? {
+            runs.extend(more);
+        }
+    }
+    for entry in entries(path, u64::MAX)?.take_while(|_| !runs.is_empty()) {
+        if let Entry::Note(signed) = entry?
+            && runs.contains(&signed.note.job.run)
+        {
+            notes.push(*signed);
+        }
+    }
+    Ok(notes)
+}
+
+fn entries(path: &Path, bytes: u64) -> io::Result<impl Iterator<Item = io::Result<Entry>>> {
     let mut file = File::open(path)?;
     file.seek(SeekFrom::Start(file.metadata()?.len().saturating_sub(bytes)))?;
     let entries =
         BufReader::new(file).split(b'\n').map(|line| Ok(serde_json::from_slice(&line?).ok()));
-    entries.filter_map(Result::transpose).collect()
+    Ok(entries.filter_map(Result::transpose))
 }
 
 /// The name of a cell's own file of this kind.
@@ -119,7 +141,8 @@ impl Record {
             let (next_receipt, history) =
                 place.or_else(|| (cell == 0).then(in_record)).unwrap_or_default();
             let awaited = serde_json::from_slice(&read(AWAITED_FILE)).unwrap_or_default();
-            (cell, Account { place: Cursor { next_receipt, history }, awaited, unasked: None })
+            let place = Cursor { next_receipt, history, awaited: Vec::new() };
+            (cell, Account { place, awaited, unasked: None })
         };
         let accounts = (0..MAX_CELLS).map(account).collect();
         let accepted_at = notes(tail).filter_map(|note| accepted_at(&note)).collect();
@@ -134,9 +157,11 @@ impl Record {
         self.answered.entry(run).or_default().push(answer);
     }
 
-    /// The worker's place in that cell's feed of receipts.
+    /// The worker's place in that cell's feed of receipts, and the runs whose payslips it awaits.
     pub fn place(&mut self, cell: u32) -> Cursor {
-        self.account(cell).place.clone()
+        let Account { place, awaited, .. } = self.account(cell);
+        let open = awaited.iter().filter(|it| it.1.is_none()).map(|it| Cursor::name(it.0));
+        Cursor { awaited: open.take(Cursor::MOST_AWAITED).collect(), ..place.clone() }
     }
 
     /// What to ask that cell's new leader, the latest run first.
@@ -161,7 +186,7 @@ impl Record {
         self.add(0, Mail::default());
     }
 
-    pub fn add(&mut self, cell: u32, Mail { notes, next_receipt, history, kept }: Mail) {
+    pub fn add(&mut self, cell: u32, Mail { notes, next_receipt, history, kept, .. }: Mail) {
         let notes: Vec<Box<SignedNote>> =
             notes.iter().filter_map(|note| serde_json::from_str(note).ok()).collect();
         let kept = kept.filter(|_| history != self.account(cell).place.history);
@@ -177,9 +202,9 @@ impl Record {
         if has_changed {
             self.save(&of_cell(AWAITED_FILE, cell), &self.accounts[&cell].awaited);
         }
-        let place = Cursor { next_receipt, history };
+        let place = Cursor { next_receipt, history, awaited: Vec::new() };
         if next_receipt.is_some()
-            && place != self.place(cell)
+            && place != self.account(cell).place
             && place.history.len() <= size_of::<Id>()
         {
             self.account(cell).place = place;
@@ -195,11 +220,16 @@ impl Record {
     fn reopen(&mut self, cell: u32, kept: u64) -> Vec<Id> {
         let is_later = |says: &Says| matches!(says, Says::Payslip(it) if it.cell == cell && it.receipt >= kept);
         let all = notes(read_record(&self.path, PAYSLIP_BYTES).unwrap_or_default());
-        let runs = BTreeSet::from_iter(all.filter(|it| is_later(&it.says)).map(|it| it.job.run));
+        let (mut later, mut runs) =
+            (Vec::from_iter(all.filter(|it| is_later(&it.says))), BTreeSet::new());
+        later.retain(|it| runs.insert(it.job.run));
         let Account { awaited, unasked, .. } = self.account(cell);
         awaited.retain(|it| !runs.contains(&it.0));
-        awaited.extend(runs.iter().map(|&run| (run, None)));
-        unasked.iter().for_each(|to| runs.iter().for_each(|&run| _ = to.send(run)));
+        // If there are too many, the oldest of these go, and no run that has no payslip.
+        for run in later.iter().rev().take(MOST_AWAITED).map(|it| it.job.run) {
+            awaited.push_front((run, None));
+            unasked.iter().for_each(|to| _ = to.send(run));
+        }
         runs.into_iter().collect()
     }
 
@@ -272,7 +302,7 @@ mod tests {
         let terms = Some(Terms { stamp: Stamp { at, ..Stamp::default() }, ..Terms::default() });
         let note = Note { worker: Default::default(), job, says, terms };
         let note = serde_json::to_string(&SignedNote::sign(&Identity::from_seed([1; 32]), note));
-        Mail { notes: vec![note.unwrap()], next_receipt: None, history: vec![3; 16], kept: None }
+        Mail { notes: vec![note.unwrap()], history: vec![3; 16], ..Mail::default() }
     }
 
     #[test]
@@ -290,14 +320,28 @@ mod tests {
     }
 
     #[test]
+    fn a_restore_that_puts_many_payslips_in_doubt_leaves_an_unpaid_run_awaited() {
+        let dir = tempfile::tempdir().unwrap();
+        let payslip = &mail(Says::Payslip(Default::default()), 0).notes[0];
+        let line = |run: u128| {
+            let mut signed: Box<SignedNote> = serde_json::from_str(payslip).unwrap();
+            signed.note.job.run = Id(run.to_le_bytes());
+            serde_json::to_string(&Entry::Note(signed)).unwrap() + "\n"
+        };
+        let lines = String::from_iter((0..MOST_AWAITED as u128).map(line));
+        fs::write(dir.path().join(RECORD_FILE), lines).unwrap();
+        let mut record = Record::open(dir.path());
+        record.add(0, mail(Says::Accepted(Vec::new()), 50));
+        record.add(0, Mail { history: vec![4; 16], kept: Some(0), ..Mail::default() });
+        assert!(record.inquiries(0).first.iter().any(|it| it.run[..] == [1; 16]));
+    }
+
+    #[test]
     fn the_place_in_the_feed_stays_when_the_record_is_moved_away() {
         let dir = tempfile::tempdir().unwrap();
         let mut record = Record::open(dir.path());
         record.answered(Id::default(), Answered(0, 0, 1));
-        record.add(
-            0,
-            Mail { notes: Vec::new(), next_receipt: Some(9), history: vec![3; 16], kept: None },
-        );
+        record.add(0, Mail { next_receipt: Some(9), history: vec![3; 16], ..Mail::default() });
         drop(record);
         fs::remove_file(dir.path().join(RECORD_FILE)).unwrap();
         let Cursor { next_receipt, history, .. } = Record::open(dir.path()).place(0);

@@ -89,8 +89,11 @@ fn cursors(files: &[PathBuf]) -> Result<BTreeMap<u32, Vec<ReceiptCursor>>> {
         for entry in read_books(file)?.receipts {
             let start = ReceiptCursor { from: entry.number, after: entry.receipt.receipt.previous };
             let places = cells.entry(entry.cell()).or_default();
-            places.split_off(&entry.number);
-            places.extend([start, entry.cursor()].map(|place| (place.from, place)));
+            let held = places.split_off(&entry.number).remove(&entry.number);
+            // A stand-in names no receipt before it, and a place with no digest is in any history.
+            let start = if start.after.is_none() && start.from > 0 { held } else { Some(start) };
+            places
+                .extend(start.into_iter().chain([entry.cursor()]).map(|place| (place.from, place)));
         }
     }
     Ok(cells.into_iter().map(|(cell, places)| (cell, places.into_values().collect())).collect())
@@ -128,4 +131,23 @@ fn line(NumberedReceipt { number, receipt: signed }: &NumberedReceipt) -> String
         "{number}: {tenant} batch {batch}, {outcome}, {workers} workers, signed by {}",
         signed.signer
     )
+}
+
+#[cfg(test)]
+mod tests {
+    use shardproof_protocol::{Identity, SignedReceipt};
+
+    use super::*;
+
+    #[test]
+    fn the_place_before_a_stand_in_keeps_its_digest() {
+        let sign =
+            |it| NumberedReceipt::from(SignedReceipt::sign(&Identity::from_seed([1; 32]), it));
+        let first = Receipt { tenant: "north".into(), ..Receipt::default() };
+        let feed = [first, Receipt::stand_in(0, 1), Receipt::stand_in(0, 2)].map(sign);
+        let file = tempfile::NamedTempFile::new().unwrap();
+        serde_json::to_writer(&file, &feed).unwrap();
+        let places = &cursors(&[file.path().into()]).unwrap()[&0];
+        assert!(places[1..].iter().map(|it| it.after).eq(feed.map(|it| Some(it.receipt.digest))));
+    }
 }

@@ -1,12 +1,12 @@
 use std::path::PathBuf;
 use std::time::UNIX_EPOCH;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use serde_json::json;
 use shardproof_market::{Contract, Counter, Standing, U256, Wallet, ether, owner, parse_units};
 use shardproof_protocol::{Address, Identity, KeyFile};
 use shardproof_relay::Url;
-use shardproof_worker::IDENTITY_FILE;
+use shardproof_worker::{IDENTITY_FILE, RECORD_FILE, in_doubt};
 
 use crate::account::Account;
 use crate::output::{Outcome, Output};
@@ -44,6 +44,8 @@ enum Action {
         deployment: Deployment,
     },
     /// Send the owner all the pay that was posted. Any account may pay for the gas.
+    ///
+    /// After a restore it first shows the market the payslips in the worker's folder that its books lack.
     Collect {
         #[command(flatten)]
         worker: Whose,
@@ -120,7 +122,19 @@ async fn act(action: Action, output: Output) -> Result<Outcome> {
         Action::Deposit { dir, ether: amount, payment } => {
             let (contract, wallet) = payment.open(dir.clone())?;
             let key = Identity::load_or_create(dir.join(IDENTITY_FILE))?;
+            let (name, file) = (
+                contract.name(&contract.terms().await?),
+                dir.join(format!("stake-{}", key.address())),
+            );
+            if file.try_exists()? {
+                let earlier = std::fs::read_to_string(&file)?;
+                ensure!(
+                    earlier == name,
+                    "this key has been staked in {earlier}, and one lie would cost both stakes: use a new --dir"
+                );
+            }
             owner::deposit(&contract, &wallet, &key, amount).await?;
+            crate::files::write(&file, name.as_bytes())?;
             let (worker, owner) = (key.address(), wallet.account());
             let text = format!("{worker} is staked with {}, and {owner} owns it", ether(amount));
             output.yes(json!({ "worker": worker, "owner": owner }), text)
@@ -131,7 +145,14 @@ async fn act(action: Action, output: Output) -> Result<Outcome> {
         Action::Collect { worker, market_url, payment } => {
             let ((contract, wallet), market) =
                 (payment.open(worker.notes())?, Counter::new(&market_url)?);
-            let wei = owner::collect(&contract, &wallet, &market, worker.address()?).await?;
+            let (record, worker) = (worker.dir.join(RECORD_FILE), worker.address()?);
+            if record.exists() {
+                let reminded = async { owner::remind(&market, worker, &in_doubt(&record)?).await };
+                if let Err(error) = reminded.await {
+                    tracing::warn!("the market may lack pay from before a restore: {error:#}");
+                }
+            }
+            let wei = owner::collect(&contract, &wallet, &market, worker).await?;
             let text = format_args!("sent {} to the owner", ether(wei));
             output.yes(json!({ "collected": wei.to_string() }), text)
         }

@@ -6,7 +6,7 @@ use anyhow::Result;
 use shardproof_accountable::Domain;
 use shardproof_circuit::Digest;
 use shardproof_lab::scratch::Scratch;
-use shardproof_lab::staking::{Chain, STAKE, WINDOW_SECONDS, wallet};
+use shardproof_lab::staking::{Chain, STAKE, WINDOW_SECONDS, wallet, within};
 use shardproof_market::calls::*;
 use shardproof_market::{Contract, Standing, U256, owner, parse_units};
 use shardproof_protocol::{Address, Identity, KeyFile, Reply};
@@ -66,12 +66,14 @@ impl Court {
 
     async fn staked(&self) -> Identity {
         let worker = Identity::generate();
-        owner::deposit(&self.contract, &wallet(&self.owner), &worker, stake()).await.unwrap();
+        within(owner::deposit(&self.contract, &wallet(&self.owner), &worker, stake()))
+            .await
+            .unwrap();
         worker
     }
 
     async fn pay<C: SolCall>(&self, by: &Identity, call: C, wei: U256) -> Result<()> {
-        let hash = wallet(by).send(&self.contract, call, wei).await?;
+        let hash = within(wallet(by).send(&self.contract, call, wei)).await?;
         let receipt =
             self.chain.call("eth_getTransactionReceipt", serde_json::json!([hash])).await?;
         let gas: U256 = serde_json::from_value(receipt["gasUsed"].clone())?;
@@ -245,6 +247,24 @@ async fn a_judge_that_needs_a_day_for_the_bundle_does_not_free_a_liar_who_is_lea
     court.object(4, &liar, false).await.unwrap();
     court.pass(WINDOW_SECONDS).await;
     court.anybody(slashCall { worker }).await.unwrap();
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn the_payer_cannot_take_back_pay_that_it_has_posted() {
+    let court = Court::open().await;
+    let (earned, mut calls) = (U256::from(100), Vec::new());
+    for funds in [earned, U256::ZERO] {
+        let worker = court.staked().await.address();
+        let root = keccak256([&worker.0[..], &earned.to_be_bytes::<32>()].concat());
+        court.pay(&court.payer, postCall { root, total: earned, price: 1 }, funds).await.unwrap();
+        calls.push(collectCall { worker: worker.0.into(), earned, path: Vec::new() });
+    }
+    drop(court.anybody(calls.pop().unwrap()).await);
+    let honest = court.anybody(calls.pop().unwrap()).await;
+    let is_taken = honest.as_ref().is_err_and(|it| format!("{it:#}").contains("not funded"));
+    assert!(!is_taken, "known issue: the payer's own key has had the funds");
+    honest.unwrap();
 }
 
 #[tokio::test]

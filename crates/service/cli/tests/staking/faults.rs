@@ -6,7 +6,7 @@ use serde_json::json;
 use shardproof_circuit::Digest;
 use shardproof_lab::process::Process;
 use shardproof_lab::scratch::Scratch;
-use shardproof_lab::staking::{Member, Stage, WINDOW_SECONDS, until, wallet};
+use shardproof_lab::staking::{Member, Stage, WINDOW_SECONDS, until, wallet, within};
 use shardproof_market::{Charge, Counter, Standing, U256, Vote, calls};
 use shardproof_protocol::{Identity, KeyFile, Reply};
 
@@ -22,7 +22,7 @@ async fn await_objections(stage: &Stage, member: &Member, bits: u8) {
 }
 
 /// Runs `backup` or `restore` on the coordinator, which has been killed, and starts it again.
-async fn maintain(stage: &Stage, words: &str) {
+pub async fn maintain(stage: &Stage, words: &str) {
     let coordinator = &stage.cluster.coordinators[0];
     let words = format!("{words} backup --dir {}", coordinator.disk.display());
     stage.run(&words, &stage.payer).await.unwrap();
@@ -136,8 +136,7 @@ async fn a_judge_objects_without_a_bundle_whatever_is_down_or_undone() {
 
     let (decoy, worker) = (wallet(&stage.judges[0].1), victim.address.0.into());
     let object = async |objects| {
-        decoy
-            .send(&stage.contract, calls::objectCall { worker, objects }, U256::ZERO)
+        within(decoy.send(&stage.contract, calls::objectCall { worker, objects }, U256::ZERO))
             .await
             .unwrap()
     };

@@ -1,18 +1,20 @@
 //! `contracts/Market.sol`, `market`, `judge` and `stake` on anvil.
 
+mod bad_nodes;
 mod contract;
 mod faults;
 #[path = "../common/node.rs"]
 mod node;
 mod owners;
 mod pay;
+mod restores;
 
 use std::path::{Path, PathBuf};
-use std::process::Command;
 
 use serde_json::Value;
 use shardproof_lab::scratch::Scratch;
-use shardproof_lab::staking::Stage;
+use shardproof_lab::staking::{Stage, within};
+use tokio::process::Command;
 
 fn repository() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../../..")
@@ -30,10 +32,11 @@ fn assert_refused<T: std::fmt::Debug>(outcome: anyhow::Result<T>, reason: &str) 
 }
 
 /// The demo checks each of its steps itself.
-#[test]
-fn only_the_liar_loses_its_stake_and_the_honest_collect_what_tally_says() {
+#[tokio::test]
+async fn only_the_liar_loses_its_stake_and_the_honest_collect_what_tally_says() {
     let mut demo = Command::new(env!("CARGO_BIN_EXE_shardproof-lab"));
-    let output = demo.args(["demo-market", "--json"]).current_dir(repository()).output().unwrap();
+    demo.args(["demo-market", "--json"]).current_dir(repository()).kill_on_drop(true);
+    let output = within(async { Ok(demo.output().await?) }).await.unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     let summary: Value = serde_json::from_slice(&output.stdout).unwrap();
     let withdrawn = summary["withdrawn"].as_array().unwrap();

@@ -10,6 +10,18 @@ use shardproof_protocol::Ticket;
 use crate::{assert_refused, stage};
 
 #[tokio::test]
+async fn a_key_is_not_staked_in_a_second_contract_where_the_same_votes_would_count() {
+    let dir = Scratch::new();
+    let stage = crate::pay::without_judges(&dir).await;
+    let member = stage.enrol("worker").await.unwrap();
+    let judges = Vec::from_iter(stage.judges.iter().map(|it| it.1.clone()));
+    let (second, _) = stage.chain.deploy(&member.owner, &judges, &[]).await.unwrap();
+    let deposit = format!("stake deposit --ether {STAKE} --contract {second} --dir");
+    assert_refused(stage.run(&format!("{deposit} worker"), &member.owner).await, "both stakes");
+    stage.run(&format!("{deposit} other"), &member.owner).await.unwrap();
+}
+
+#[tokio::test]
 async fn a_worker_outlives_its_tickets() {
     let dir = Scratch::new();
     let stage = stage(&dir, &["--unbonding", "105"]).await;

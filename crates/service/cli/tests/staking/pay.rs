@@ -12,18 +12,18 @@ use shardproof_market::{Counter, U256};
 
 use crate::node::{hosted, limit};
 
-async fn without_judges(dir: &Scratch) -> Stage {
+pub async fn without_judges(dir: &Scratch) -> Stage {
     let stage = crate::stage(dir, &[]).await;
     stage.judges.iter().for_each(|(judge, _)| judge.kill());
     stage
 }
 
-fn restart_market(stage: &Stage, flags: &str) {
+pub fn restart_market(stage: &Stage, flags: &str) {
     stage.market.restart_once_with(|launch| launch.args(flags.split(' '))).unwrap();
 }
 
 /// A new worker must collect all that it earns in cell 0.
-async fn expect_pay(stage: &Stage) {
+pub async fn expect_pay(stage: &Stage) {
     let member = stage.enrol("worker").await.unwrap();
     let _worker = stage.start(&member, None).unwrap();
     stage.prove(0).await.unwrap();

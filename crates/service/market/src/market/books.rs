@@ -2,6 +2,7 @@
 //! each worker has earned, which change together. `receipts/` has what was counted, for `tally` and `claim`.
 
 mod entries;
+mod recovery;
 #[cfg(test)]
 mod tests;
 mod upgrade;
@@ -17,14 +18,17 @@ use redb::{
     Database, ReadTransaction, ReadableDatabase, ReadableTable, TableDefinition as Table,
     WriteTransaction,
 };
+use serde::Serialize;
 use shardproof_circuit::Digest;
 use shardproof_local::files::{self, PUBLIC};
 use shardproof_protocol::api::{NumberedReceipt, ReceiptCursor};
 use shardproof_protocol::{Address, Id, Settled, Tally};
 
-use super::{locked, prices::Prices};
+use super::locked;
+use super::prices::{FORGOTTEN, Prices};
 use crate::sheet::{Earned, Sheet};
-use entries::{Entries, Entry};
+use entries::{ENTRIES, Entries, Entry};
+use recovery::{HISTORIES, Rebuild};
 
 /// The contract that the books are for.
 const NAME: Table<(), &str> = Table::new("name");
@@ -35,7 +39,7 @@ const RUNS: Table<[u8; 16], ()> = Table::new("runs");
 const PLACES: Table<(u32, u64), [u8; 32]> = Table::new("places");
 /// The price of each of those.
 const PRICES: Table<(u32, u64), u128> = Table::new("prices");
-/// Those that were read since the books last agreed with a post.
+/// Those that were read since the books last made a post.
 const UNPOSTED: Table<(u32, u64), ()> = Table::new("unposted");
 /// The books have all that any post had, up to this time.
 const AGREED_AT: Table<(), u64> = Table::new("agreed at");
@@ -83,6 +87,7 @@ impl Books {
         change.open_table(AGREED_AT)?;
         change.open_table(EARNED)?;
         change.open_table(SHEETS)?;
+        change.open_table(ENTRIES)?;
         change.commit()?;
         Ok(Self { tables: Some(tables).into(), path, receipts })
     }
@@ -110,14 +115,15 @@ impl Books {
         let change = self.change()?;
         {
             let (runs, mut entries) = (change.open_table(RUNS)?, Entries::open(&change)?);
-            let claims = claims.iter().filter(|it| it.in_full).map(|it| (it.run, Some(it)));
+            let claims = claims.iter().map(|it| (it.run, Some(it)));
             for (run, claim) in paid.iter().map(|&run| (run, None)).chain(claims) {
                 let mut entry = entries.get(run)?;
                 let is_news = match claim {
                     Some(claim) => entry.claims.insert(claim.clone()),
                     None => !std::mem::replace(&mut entry.is_paid, true),
                 };
-                if is_news && entry.receipt.is_none() && runs.get(run.0)?.is_some() {
+                let is_set_off = is_news && claim.is_none_or(|it| it.in_full);
+                if is_set_off && entry.receipt.is_none() && runs.get(run.0)?.is_some() {
                     tracing::warn!(
                         "--paid has run {run}, which an earlier version read. It stays as that version left it"
                     );
@@ -154,6 +160,7 @@ impl Books {
         {
             let (mut runs, mut places) = (change.open_table(RUNS)?, change.open_table(PLACES)?);
             let (mut prices, mut entries) = (change.open_table(PRICES)?, Entries::open(&change)?);
+            let mut news = Vec::new();
             for entry in page {
                 let invalid = || format!("receipt {} of cell {cell} is invalid", entry.number);
                 ensure!(entry.cell() == cell, "{}: it is another cell's", invalid());
@@ -165,23 +172,31 @@ impl Books {
                     let counted = entries.get(run)?.counting(entry, price);
                     entries.put(run, &counted)?;
                 }
+                change.open_table(HISTORIES)?.insert(entry.receipt.receipt.history.0, ())?;
                 let place = (cell, entry.number);
                 // The search for a fork steps back past it, and what is read again keeps its price.
                 if places.get(place)?.is_none_or(|it| it.value() != entry.receipt.digest.0) {
                     places.retain_in(place..=(cell, u64::MAX), |_, _| false)?;
                     prices.retain_in(place..=(cell, u64::MAX), |_, _| false)?;
                     places.insert(place, entry.receipt.digest.0)?;
-                    prices.insert(place, price)?;
+                    let first = Some(entries.get(run)?).filter(|it| !it.costs.is_empty());
+                    prices.insert(place, first.map_or(price, |it| it.price))?;
                     change.open_table(UNPOSTED)?.insert(place, ())?;
+                    news.push(entry);
                 }
             }
-            // A crash before the commit leaves a file that the next page replaces.
-            let mut count = change.open_table(FILES)?;
-            let number = count.get(())?.map_or(0, |it| it.value());
-            files::write(&self.file(number), serde_json::to_vec(page)?, PUBLIC)?;
-            count.insert((), number + 1)?;
+            self.add_file(&change, &news)?;
         }
         Ok(change.commit()?)
+    }
+
+    /// A crash before the commit leaves a file that the next one replaces.
+    fn add_file(&self, change: &WriteTransaction, content: &impl Serialize) -> Result<()> {
+        let mut count = change.open_table(FILES)?;
+        let number = count.get(())?.map_or(0, |it| it.value());
+        files::write(&self.file(number), serde_json::to_vec(content)?, PUBLIC)?;
+        count.insert((), number + 1)?;
+        Ok(())
     }
 
     fn file(&self, number: u64) -> PathBuf {
@@ -205,9 +220,18 @@ impl Books {
 
     /// The price of each receipt so far is final, and no post up to this time has news.
     pub(super) fn agree(&self, time: u64) -> Result<()> {
-        let (is_later, change) = (self.are_before(time)?, self.change()?);
+        let change = self.change()?;
         change.delete_table(UNPOSTED)?;
-        if is_later {
+        self.commit_as_of(time, change)
+    }
+
+    /// No post up to this time has news. A node that is behind may yet show a later one, with other prices.
+    pub(super) fn catch_up(&self, time: u64) -> Result<()> {
+        self.commit_as_of(time, self.change()?)
+    }
+
+    fn commit_as_of(&self, time: u64, change: WriteTransaction) -> Result<()> {
+        if self.are_before(time)? {
             change.open_table(AGREED_AT)?.insert((), time)?;
         }
         Ok(change.commit()?)
@@ -217,13 +241,19 @@ impl Books {
     /// post of their own has had the price that it had in that one.
     pub(super) fn rebuild(&self, posted: &Prices) -> Result<()> {
         let change = self.change()?;
+        Rebuild { at: crate::unix_seconds(), prices: posted.clone() }.record(&change)?;
         {
             let (places, mut prices) = (change.open_table(PLACES)?, change.open_table(PRICES)?);
             let unposted = change.open_table(UNPOSTED)?;
             for row in unposted.iter()? {
                 let place @ (cell, number) = row?.0.value();
                 if places.get(place)?.is_some() {
-                    prices.insert(place, posted.at(cell, number))?;
+                    let price = posted.at(cell, number);
+                    ensure!(
+                        price != FORGOTTEN,
+                        "the last post lacks the price of receipt {number} of cell {cell}: put back a later backup of --dir"
+                    );
+                    prices.insert(place, price)?;
                 }
             }
             let mut entries = Entries::open(&change)?;

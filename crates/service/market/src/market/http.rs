@@ -1,19 +1,23 @@
 //! The market's counter, which [`Counter`](crate::Counter) calls. It needs no token: a ticket is useless
-//! without its worker's key, pay goes only to the owner, and a vote is signed.
+//! without its worker's key, pay goes only to the owner, and votes and payslips are signed.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use axum::extract::{DefaultBodyLimit, Path, State};
 use axum::http::StatusCode;
 use axum::routing::{get, post};
 use axum::{Json, Router};
-use shardproof_protocol::{Address, Ticket};
+use shardproof_protocol::{Address, Id, SignedNote, Ticket};
 
 use super::{Market, locked};
 use crate::{Pay, Vote};
 
 /// No vote comes near it.
 const MAX_BODY_BYTES: usize = 16 << 10;
+/// One worker may have every line of a receipt.
+const MAX_PAYSLIP_BYTES: usize = 4 << 20;
+const BEHIND: &str = "its books are catching up with the contract; try again after its next post";
 
 type Answer<T> = Result<Json<T>, (StatusCode, String)>;
 
@@ -21,6 +25,8 @@ pub(super) fn routes(market: Arc<Market>) -> Router {
     Router::new()
         .route("/v1/tickets/{worker}", get(ticket))
         .route("/v1/pay/{worker}", get(pay))
+        .route("/v1/runs/{worker}", post(runs))
+        .route("/v1/payslips", post(payslip).layer(DefaultBodyLimit::max(MAX_PAYSLIP_BYTES)))
         .route("/v1/votes", post(vote))
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
         .with_state(market.clone())
@@ -32,12 +38,37 @@ async fn ticket(State(market): State<Arc<Market>>, Path(worker): Path<Address>) 
 }
 
 async fn pay(State(market): State<Arc<Market>>, Path(worker): Path<Address>) -> Answer<Pay> {
-    let unavailable = |why: String| (StatusCode::SERVICE_UNAVAILABLE, why);
-    let behind = "its books are catching up with the contract; try again after its next post";
-    let sheet = market.view().sheet.clone().ok_or_else(|| unavailable(behind.into()))?;
-    let earned = market.books.earned_by(worker).map_err(|error| unavailable(error.to_string()))?;
+    let sheet = market.view().sheet.clone().ok_or_else(|| unavailable(BEHIND))?;
+    let earned = market.books.earned_by(worker).map_err(unavailable)?;
     let (posted, path) = sheet.line(worker).unwrap_or_default();
     Ok(Json(Pay { earned, posted, path }))
+}
+
+async fn runs(
+    State(market): State<Arc<Market>>,
+    Path(worker): Path<Address>,
+    Json(runs): Json<Vec<Id>>,
+) -> Answer<BTreeMap<Id, u64>> {
+    market.books.counted(worker, &runs).map(Json).map_err(unavailable)
+}
+
+/// If the books lacked it, the answer is the least time between two posts, in seconds.
+async fn payslip(
+    State(market): State<Arc<Market>>,
+    Json(signed): Json<SignedNote>,
+) -> Answer<Option<u64>> {
+    if !market.config.signers.contains(&signed.signer) || !signed.is_by(signed.signer) {
+        return Ok(Json(None));
+    }
+    if market.must_rebuild(&market.view()).map_err(unavailable)? {
+        return Err(unavailable(BEHIND));
+    }
+    let is_news = market.books.recover(&signed.note).map_err(unavailable)?;
+    Ok(Json(is_news.then_some(market.config.pay_every.as_secs())))
+}
+
+fn unavailable(why: impl ToString) -> (StatusCode, String) {
+    (StatusCode::SERVICE_UNAVAILABLE, why.to_string())
 }
 
 async fn vote(State(market): State<Arc<Market>>, Json(vote): Json<Vote>) -> Answer<()> {

@@ -8,7 +8,7 @@ mod http;
 mod payroll;
 mod prices;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -76,6 +76,8 @@ struct Market {
     view: Mutex<Option<Arc<View>>>,
     /// For each cell, whether its feed has been read to its end since the start.
     cells: Mutex<Vec<bool>>,
+    /// The height since which each stake has been in every view.
+    first_seen: Mutex<BTreeMap<Address, u64>>,
     exchange: Arc<Exchange>,
 }
 
@@ -84,12 +86,11 @@ pub async fn run(config: Config, listener: TcpListener) -> Result<Infallible> {
     let (terms, period) = (config.contract.await_terms().await, config.period);
     let (account, payer) = (config.wallet.account(), terms.payer);
     ensure!(account == payer, "this contract's payer is {payer}, and not {account}");
-    let name = format!("{} on chain {}", config.contract.address, terms.chain);
-    let books = Books::open(&config.dir, &name)
+    let books = Books::open(&config.dir, &config.contract.name(&terms))
         .with_context(|| format!("cannot use {}", config.dir.display()))?;
     let exchange = Exchange::new(Address(config.contract.address.into()), terms.judges.clone());
-    let (view, cells) = Default::default();
-    let market = Arc::new(Market { config, terms, books, view, cells, exchange });
+    let (view, cells, first_seen) = Default::default();
+    let market = Arc::new(Market { config, terms, books, view, cells, first_seen, exchange });
     while let Err(error) = market.watch().await {
         tracing::warn!("trying again: {error:#}");
         tokio::time::sleep(period).await;
@@ -155,11 +156,23 @@ impl Market {
         let mut admitted = BTreeSet::from_iter(workers.keys().copied());
         admitted.retain(|worker| is_admitted(workers, worker));
         let is_new = |worker: &Address| last.is_none_or(|last| !last.admitted.contains(worker));
-        if admitted.iter().any(is_new) {
-            let confirmed = contract.confirmed(block, *confirmations).await?;
-            let earlier = contract.staked(confirmed).await?;
-            admitted.retain(|worker| !is_new(worker) || is_admitted(&earlier, worker));
+        let first_seen = {
+            let mut seen = locked(&self.first_seen);
+            seen.retain(|worker, _| admitted.contains(worker));
+            admitted.iter().for_each(|&worker| _ = seen.entry(worker).or_insert(block.height));
+            seen.clone()
+        };
+        if !admitted.iter().any(is_new) {
+            return Ok(admitted);
         }
+        let confirmed = contract.confirmed(block, *confirmations).await?;
+        // A node may lack the state of that block. The stake then counts from when it was first seen.
+        let earlier = contract.staked(confirmed).await.unwrap_or_default();
+        admitted.retain(|worker| {
+            !is_new(worker)
+                || is_admitted(&earlier, worker)
+                || first_seen[worker] <= confirmed.height
+        });
         Ok(admitted)
     }
 

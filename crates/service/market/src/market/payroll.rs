@@ -65,6 +65,7 @@ impl Market {
                     tracing::warn!(cell, "the receipts forked; reading on from {}", from.from);
                 }
                 let tally = Tally::new(signers[0]).also_signed_by(&signers[1..]);
+                self.books.note_price(unix_seconds(), *price)?;
                 self.books.count((cell, from), &page, tally, *price)?;
                 step = 1;
             }
@@ -79,7 +80,7 @@ impl Market {
     pub(super) async fn pay(&self) -> Result<()> {
         let (Config { contract, wallet, price, pay_every, .. }, view) = (&self.config, self.view());
         let last = &view.payroll;
-        if view.sheet.is_none() && self.books.are_before(last.postedAt)? {
+        if self.must_rebuild(&view)? {
             self.rebuild(&view).await?;
         }
         let mut earned = self.books.earned()?;
@@ -113,6 +114,10 @@ impl Market {
         self.books.agree(last.postedAt)
     }
 
+    pub(super) fn must_rebuild(&self, view: &View) -> Result<bool> {
+        Ok(view.sheet.is_none() && self.books.are_before(view.payroll.postedAt)?)
+    }
+
     /// Brings books that lack the contract's last post up to it.
     async fn rebuild(&self, view: &View) -> Result<()> {
         let cells = locked(&self.cells).clone();
@@ -125,7 +130,7 @@ impl Market {
             "the node lacks the transaction of the last post, which has its prices: use another --rpc-url",
         )?;
         self.books.rebuild(&prices)?;
-        self.books.agree(last.postedAt)
+        self.books.catch_up(last.postedAt)
     }
 
     async fn collected(&self, view: &View) -> Result<Earned> {

@@ -5,11 +5,21 @@
 
 use alloy_sol_types::{SolCall, SolValue};
 use anyhow::Result;
+use serde::{Deserialize, Serialize};
 
 use crate::calls::postCall;
 
+/// Nodes take no transaction over 128 KiB, and a row has about 7 bytes.
+const MOST_ROWS: usize = 6000;
+/// Stands for the prices that a post has no room for. No market pays so little.
+pub(super) const FORGOTTEN: u128 = 0;
+/// The rows of this cell have a time in Unix seconds, in place of a number.
+pub(super) const CLOCK: u32 = 127;
+/// The first byte of a postscript. Earlier ones were in the ABI's encoding, which starts with 0.
+const COMPACT: u8 = 1;
+
 /// In wei, for a microsecond of one core.
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Prices {
     /// In order: a cell, the number of a receipt, and the price that held up to that one.
     pub(super) earlier: Vec<(u32, u64, u128)>,
@@ -33,9 +43,27 @@ impl Prices {
         own.map_or(self.latest, |it| it.2)
     }
 
+    /// That of a lost receipt. Its number has gone to another, so the time at which it was issued tells more.
+    pub(super) fn of_lost(&self, cell: u32, number: u64, time: u64) -> u128 {
+        match self.earlier.iter().any(|it| it.0 == CLOCK) {
+            true => self.at(CLOCK, time),
+            false => self.at(cell, number),
+        }
+    }
+
     /// What follows the arguments of a post.
     pub(super) fn postscript(&self) -> Vec<u8> {
-        if self.earlier.is_empty() { Vec::new() } else { self.earlier.abi_encode() }
+        let cells = Vec::from_iter(self.earlier.chunk_by(|a, b| a.0 == b.0));
+        let mut rows = Vec::new();
+        for own in &cells {
+            let (old, recent) = own.split_at(own.len().saturating_sub(MOST_ROWS / cells.len()));
+            rows.extend(old.last().map(|&(cell, number, _)| (cell, number, FORGOTTEN)));
+            rows.extend(recent);
+        }
+        match rows.is_empty() {
+            true => Vec::new(),
+            false => postcard::to_extend(&rows, vec![COMPACT]).expect("they are numbers"),
+        }
     }
 
     /// A post, and its prices, from the input of its transaction.
@@ -43,6 +71,7 @@ impl Prices {
         let post = postCall::abi_decode(input)?;
         let earlier = match &input[post.abi_encode().len()..] {
             [] => Vec::new(),
+            [COMPACT, rows @ ..] => postcard::from_bytes(rows)?,
             postscript => Vec::abi_decode(postscript)?,
         };
         let latest = post.price;
@@ -53,6 +82,24 @@ impl Prices {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn no_number_of_prices_makes_a_post_too_long_and_earlier_posts_are_still_read() {
+        let post = postCall { root: Default::default(), total: Default::default(), price: 5 };
+        let daily = |days| {
+            let of_cell =
+                |cell| (1..days).map(move |day: u64| (cell, 1000 * day, 5000 + u128::from(day)));
+            Prices::of((0..16).flat_map(of_cell), 5)
+        };
+        let read = |postscript: Vec<u8>| {
+            assert!(postscript.len() < 120 << 10);
+            Prices::read(&[post.abi_encode(), postscript].concat()).unwrap().1
+        };
+        assert_eq!(read(daily(9).earlier.abi_encode()), daily(9));
+        assert_eq!(read(daily(365).postscript()), daily(365));
+        let decade = read(daily(3650).postscript());
+        assert_eq!([1000, 3_600_000].map(|it| decade.at(15, it)), [FORGOTTEN, 8600]);
+    }
 
     #[test]
     fn a_post_gives_back_the_price_of_every_receipt() {

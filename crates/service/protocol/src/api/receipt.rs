@@ -110,6 +110,13 @@ impl Receipt {
         *self == Self::stand_in(self.cell, self.number)
     }
 
+    /// The cost of the lines that a market should pay this worker for.
+    pub fn earned(&self, worker: Address) -> u64 {
+        let own = self.workers.iter().filter(|it| it.worker == worker).flat_map(|it| &it.lines);
+        let earned = own.filter(|line| line.credit.is_earned());
+        earned.map(|line| self.cost(line.barrier)).fold(0, u64::saturating_add)
+    }
+
     /// The weight of one line. Without `costs`, every step counts as a microsecond a row.
     pub fn cost(&self, barrier: u32) -> u64 {
         self.costs.get(barrier as usize).copied().unwrap_or(self.chunk_rows)

@@ -42,6 +42,16 @@ pub const MAX_SEEN: usize = 8;
 /// A header, and not a first message, so that a stranger is refused before any body is read.
 const LOGIN_HEADER: &str = "shardproof-login-bin";
 
+impl pb::Cursor {
+    /// The most runs that `awaited` names.
+    pub const MOST_AWAITED: usize = 100;
+
+    /// How it names this one.
+    pub fn name(Id([a, b, c, d, ..]): Id) -> u32 {
+        u32::from_be_bytes([a, b, c, d])
+    }
+}
+
 impl Binding {
     /// The `tls-exporter` channel binding of RFC 9266.
     pub fn of<Side>(connection: &ConnectionCommon<Side>) -> Result<Self, rustls::Error> {

@@ -9,7 +9,7 @@ use shardproof_protocol::Id;
 use shardproof_protocol::wire::{CELL_HEADER, pb};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
-use tonic::Code;
+use tonic::{Code, Streaming};
 
 use super::dial::{Dialer, Line};
 
@@ -38,12 +38,15 @@ impl Errand {
             return tracing::info!("this coordinator sends no notes about pay");
         };
         let mut mail = mail.into_inner();
+        let mut runs = self.inquiries.later.subscribe();
+        if self.pass_on_arrears(&mut mail).await.is_err() {
+            return;
+        }
         let notes = async {
             while let Ok(Some(mail)) = mail.message().await
                 && self.to.send((self.cell, mail)).await.is_ok()
             {}
         };
-        let mut runs = self.inquiries.later.subscribe();
         let later = async {
             loop {
                 sleep(ASKING_AGAIN).await;
@@ -72,13 +75,18 @@ impl Errand {
         let mut call = line.login.call(self.place.clone());
         call.metadata_mut().insert(CELL_HEADER, self.cell.into());
         let mut client = line.client.clone().max_decoding_message_size(MAX_MAIL_BYTES);
-        let mut all = client.notes(call).await?.into_inner();
+        self.pass_on_arrears(&mut client.notes(call).await?.into_inner()).await?;
+        self.inquire(line, &self.inquiries.first).await;
+        Ok(())
+    }
+
+    /// Inquiries come after these, since a run that is called closed is no longer searched for.
+    async fn pass_on_arrears(&self, all: &mut Streaming<pb::Mail>) -> Result<()> {
         loop {
             let mail = all.message().await?.context("the term ended")?;
-            let is_caught_up = mail.notes.is_empty();
+            let is_caught_up = mail.notes.is_empty() && !mail.is_behind;
             self.to.send((self.cell, mail)).await?;
             if is_caught_up {
-                self.inquire(line, &self.inquiries.first).await;
                 return Ok(());
             }
         }

@@ -4,12 +4,12 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use serde_json::{Value, json};
-use shardproof_local::ready::POLL;
+use shardproof_local::ready::{PATIENCE, POLL};
 use shardproof_market::{Contract, U256, Wallet};
 use shardproof_protocol::{Address, Identity, KeyFile};
 use shardproof_relay::Signer;
 
-use super::until;
+use super::{until, within};
 use crate::process::{Launch, Process, command, free_port};
 
 /// In ether.
@@ -51,7 +51,7 @@ impl Chain {
     pub async fn call(&self, method: &str, params: Value) -> Result<Value> {
         let request = json!({ "jsonrpc": "2.0", "id": 0, "method": method, "params": params });
         let mut answer: Value =
-            self.http.post(&self.url).json(&request).send().await?.json().await?;
+            self.http.post(&self.url).timeout(PATIENCE).json(&request).send().await?.json().await?;
         ensure!(answer["error"].is_null(), "{method}: {answer}");
         Ok(answer["result"].take())
     }
@@ -89,7 +89,7 @@ impl Chain {
         node.arg(self.repository.join("examples/market.mjs")).args(["--ether", STAKE]).args(flags);
         node.args(judges.iter().map(|judge| judge.address().to_string()));
         node.env("RPC_URL", &self.url).env("PRIVATE_KEY", hex::encode(payer.secret()));
-        let output = node.kill_on_drop(true).output().await?;
+        let output = within(async { Ok(node.kill_on_drop(true).output().await?) }).await?;
         ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
         let address: Address = String::from_utf8(output.stdout)?.trim().parse()?;
         Ok((address, Contract::new(self.url.parse()?, address.0.into())?))
@@ -100,7 +100,8 @@ impl Drop for Chain {
     /// The npm wrapper passes SIGTERM on to anvil, which SIGKILL would leave running.
     fn drop(&mut self) {
         self.process.terminate();
-        while self.process.is_running() {
+        let start = std::time::Instant::now();
+        while self.process.is_running() && start.elapsed() < PATIENCE {
             std::thread::sleep(POLL);
         }
     }

@@ -15,6 +15,11 @@ pub use conspiracy::{FalseCoordinator, frame};
 pub use demo::{Summary, demo};
 pub use stage::{Member, Stage};
 
+/// Gives up on work that takes as long as [`until`] would wait.
+pub async fn within<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
+    tokio::time::timeout(PATIENCE, work).await?
+}
+
 /// Waits until it has happened. An error counts as "not yet", since any process may be restarting.
 pub async fn until(what: &str, happened: impl AsyncFn() -> Result<bool>) -> Result<()> {
     let start = Instant::now();

@@ -14,7 +14,7 @@ use shardproof_market::{Contract, Standing, U256};
 use shardproof_protocol::api::WorkerStatus;
 use shardproof_protocol::{Address, Identity, KeyFile};
 
-use super::{Chain, STAKE, WINDOW_SECONDS, until};
+use super::{Chain, STAKE, WINDOW_SECONDS, until, within};
 use crate::cluster::credentials::{CA, RECEIPT_KEY, TOKENS};
 use crate::cluster::{Cluster, ClusterConfig};
 use crate::one_machine::OneMachine;
@@ -77,7 +77,8 @@ impl Shell {
         let mut command = tokio::process::Command::from(command(&self.binary));
         command.args(words.split_whitespace()).arg("--json").current_dir(&self.dir);
         command.envs(self.variables.iter().chain(more).cloned()).kill_on_drop(true);
-        let output = command.output().await?;
+        let output = within(async { Ok(command.output().await?) }).await;
+        let output = output.with_context(|| format!("`shardproof {words}` did not end"))?;
         let complaint = String::from_utf8_lossy(&output.stderr);
         ensure!(output.status.success(), "`shardproof {words}` failed: {}", complaint.trim());
         Ok(serde_json::from_slice(&output.stdout)?)
@@ -122,7 +123,7 @@ impl Stage {
                 (Generator::new(Kind::Random, GATES, 1)?, dir.join("circuit"));
             generator.write_circuit(&circuit)?;
             let (config, chunk) = (cluster.tenant(name)?, Some(GATES / CHUNKS));
-            tenants.push(Tenant::register(name, config, generator, &circuit, chunk).await?);
+            tenants.push(within(Tenant::register(name, config, generator, &circuit, chunk)).await?);
         }
 
         let listen = format!("127.0.0.1:{}", free_port()?);
@@ -213,7 +214,7 @@ impl Stage {
     pub async fn prove(&self, cell: usize) -> Result<()> {
         let (tenant, feed) = (&self.tenants[cell], self.operator.in_cell(cell as u32));
         let batch = tenant.batches.next(1, &self.shell.dir)?;
-        tenant.prove(&batch, SubmitOptions::default(), Instant::now()).await?;
+        within(tenant.prove(&batch, SubmitOptions::default(), Instant::now())).await?;
         let has_receipt = async || {
             Ok(feed.receipts(0).await?.iter().any(|it| it.receipt.receipt.batch == batch.number))
         };

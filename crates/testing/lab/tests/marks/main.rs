@@ -9,6 +9,7 @@ mod distant;
 mod idle;
 mod overlap;
 mod overload;
+mod payslips;
 mod rig;
 mod verdict_pages;
 mod weight;

@@ -114,3 +114,26 @@ async fn payslips_that_could_not_be_written_at_first_are_not_lost() {
     records.for_each(|path| fs::remove_dir(path).unwrap());
     rig.paid(&feed).await;
 }
+
+/// Its receipt had a lower number than any that the later backup has lost.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_run_is_owed_that_a_second_restore_from_a_later_backup_has_lost() {
+    let rig = Rig::start(1, "", None).await;
+    copy(&rig, "coordinator-0", "early").await;
+    rig.prove().await;
+    let feed = rig.receipts(1).await;
+    rig.paid(&feed).await;
+    rig.save("paid.json", feed);
+    copy(&rig, "coordinator-0", "late").await;
+    let restore = async |name| {
+        fs::rename(rig.folder.path(name), rig.folder.path("backup")).unwrap();
+        copy(&rig, "backup", "coordinator-0").await;
+        fs::remove_dir_all(rig.folder.path("backup")).unwrap();
+    };
+    restore("early").await;
+    rig.submit(0).await;
+    let feed = rig.receipts(1).await;
+    rig.paid(&feed).await;
+    restore("late").await;
+    rig.expect_claims(&feed[0], "paid.json").await;
+}

@@ -1,6 +1,6 @@
 //! What each run adds to its workers' earnings. The sums change only together with these.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use alloy_primitives::U256;
 use anyhow::Result;
@@ -19,7 +19,7 @@ pub(super) const ENTRIES: TableDefinition<[u8; 16], &[u8]> = TableDefinition::ne
 pub(super) struct Entry {
     /// The cell, the number and the digest of its first receipt.
     pub(super) receipt: Option<(u32, u64, Digest)>,
-    /// What each worker has earned in that, in microseconds of one core.
+    /// What each worker has earned in that, or by a recovered payslip, in microseconds of one core.
     pub(super) costs: Vec<(Address, u64)>,
     /// In wei, for each of those.
     pub(super) price: u128,
@@ -30,28 +30,41 @@ pub(super) struct Entry {
 }
 
 impl Entry {
-    pub(super) fn counting(self, first: &NumberedReceipt, price: u128) -> Self {
+    pub(super) fn find(all: &impl ReadableTable<[u8; 16], &'static [u8]>, run: Id) -> Result<Self> {
+        let entry = all.get(run.0)?.map(|json| serde_json::from_slice(json.value()));
+        Ok(entry.transpose()?.unwrap_or_default())
+    }
+
+    pub(super) fn counting(mut self, first: &NumberedReceipt, price: u128) -> Self {
         let receipt = &first.receipt.receipt;
-        let mut costs = BTreeMap::<_, u64>::new();
         for account in &receipt.workers {
-            let lines = account.lines.iter().filter(|line| line.credit.is_earned());
-            let sum = costs.entry(account.worker).or_default();
-            *sum = lines.map(|line| receipt.cost(line.barrier)).fold(*sum, u64::saturating_add);
+            self.raise(account.worker, receipt.earned(account.worker), price);
         }
-        let costs = costs.into_iter().collect();
-        Self {
-            receipt: Some((first.cell(), first.number, first.receipt.digest)),
-            costs,
-            price,
-            ..self
+        Self { receipt: Some((first.cell(), first.number, first.receipt.digest)), ..self }
+    }
+
+    pub(super) fn cost(&self, worker: Address) -> Option<u64> {
+        self.costs.iter().find(|it| it.0 == worker).map(|it| it.1)
+    }
+
+    /// False if the worker has that much already. A run keeps the price at which it was first counted.
+    pub(super) fn raise(&mut self, worker: Address, cost: u64, price: u128) -> bool {
+        if cost <= self.cost(worker).unwrap_or(0) {
+            return false;
         }
+        if self.costs.is_empty() {
+            self.price = price;
+        }
+        self.costs.retain(|it| it.0 != worker);
+        self.costs.push((worker, cost));
+        true
     }
 
     /// What the contract is to pay each worker, in wei.
     pub(super) fn dues(&self) -> impl Iterator<Item = (Address, U256)> {
         self.costs.iter().filter(|_| !self.is_paid).map(|&(worker, cost)| {
-            let advance = Settled::advance(self.claims.iter().filter(|it| it.worker == worker));
-            (worker, U256::from(cost.saturating_sub(advance)) * U256::from(self.price))
+            let owed = Settled::rest(cost, self.claims.iter().filter(|it| it.worker == worker));
+            (worker, U256::from(owed) * U256::from(self.price))
         })
     }
 }
@@ -71,8 +84,7 @@ impl<'a> Entries<'a> {
     }
 
     pub(super) fn get(&self, run: Id) -> Result<Entry> {
-        let entry = self.entries.get(run.0)?.map(|json| serde_json::from_slice(json.value()));
-        Ok(entry.transpose()?.unwrap_or_default())
+        Entry::find(&self.entries, run)
     }
 
     pub(super) fn put(&mut self, run: Id, entry: &Entry) -> Result<()> {

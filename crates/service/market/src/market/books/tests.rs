@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use redb::{BackendError, StorageBackend, backends::InMemoryBackend};
 use shardproof_protocol::api::{Credit, Receipt, ReceiptLine, WorkerReceipt};
-use shardproof_protocol::{Identity, SignedReceipt};
+use shardproof_protocol::{Identity, JobName, Note, Payslip, Says, SignedReceipt, Terms};
 
 use super::*;
 
@@ -172,4 +172,72 @@ fn a_first_start_that_was_killed_is_made_again() {
     drop(super::Books::open(dir.path(), "contract").unwrap());
     assert!(!draft.exists());
     assert!(super::Books::open(dir.path(), "another").is_err());
+}
+
+#[test]
+fn a_later_post_corrects_the_prices_that_an_earlier_one_gave() {
+    let dir = tempfile::tempdir().unwrap();
+    let books = Books::open(dir.path(), "one").unwrap();
+    count(&books, 0.into(), &page(1, 0.into(), &[1, 2]), 5).unwrap();
+    books.rebuild(&Prices { earlier: Vec::new(), latest: 10 }).unwrap();
+    books.catch_up(100).unwrap();
+    books.rebuild(&Prices { earlier: vec![(0, 0, 10)], latest: 5 }).unwrap();
+    assert_eq!(books.earned_by(WORKER).unwrap(), U256::from(100 + 50));
+}
+
+#[test]
+fn a_run_that_is_read_again_after_a_fork_is_posted_at_its_first_price() {
+    let dir = tempfile::tempdir().unwrap();
+    let books = Books::open(dir.path(), "one").unwrap();
+    count(&books, 0.into(), &page(1, 0.into(), &[1, 2]), 10).unwrap();
+    count(&books, 0.into(), &page(1, 0.into(), &[2, 3]), 5).unwrap();
+    assert_eq!(books.prices(5).unwrap().earlier, [(0, 0, 10)]);
+}
+
+#[test]
+fn a_second_receipt_does_not_pay_what_a_claim_against_the_first_has_paid() {
+    let dir = tempfile::tempdir().unwrap();
+    let books = Books::open(dir.path(), "one").unwrap();
+    let (worker, run) = (WORKER, Id([1; 16]));
+    let claim = Settled { worker, run, cost: 6, beyond: Some(4), ..Settled::default() };
+    books.set_off(&[].into(), &[claim]).unwrap();
+    assert_eq!(count(&books, 0.into(), &page(1, 0.into(), &[1]), 1).unwrap(), 4);
+}
+
+#[test]
+fn a_payslip_counts_once_and_only_if_it_is_this_services_from_before_a_rebuild() {
+    let payslip = |run, history, at| {
+        let lines = vec![(0, 0, Credit::Used)];
+        let says = Says::Payslip(Payslip { costs: vec![10], lines, ..Payslip::default() });
+        let job = JobName { tenant: "north".into(), batch: 0, run: Id([run; 16]) };
+        Note { worker: WORKER, job, says, terms: Some(Terms::of_history(Id([history; 16]), at)) }
+    };
+    let dir = tempfile::tempdir().unwrap();
+    let books = Books::open(dir.path(), "one").unwrap();
+    count(&books, 0.into(), &page(1, 0.into(), &[1]), 3).unwrap();
+    assert!(!books.recover(&payslip(2, 0, 1)).unwrap());
+    books.rebuild(&Prices { earlier: Vec::new(), latest: 3 }).unwrap();
+    books.set_off(&[Id([9; 16])].into(), &[]).unwrap();
+    let unstamped = Note { terms: None, ..payslip(2, 0, 1) };
+    for note in
+        [payslip(1, 0, 1), payslip(9, 0, 1), payslip(2, 5, 1), payslip(2, 0, u64::MAX), unstamped]
+    {
+        assert!(!books.recover(&note).unwrap(), "{note:?}");
+    }
+    assert_eq!([(); 2].map(|()| books.recover(&payslip(2, 0, 1)).unwrap()), [true, false]);
+    let from = books.place(0, u64::MAX).unwrap();
+    assert_eq!(count(&books, from, &page(1, from, &[2]), 100).unwrap(), 3 * 20);
+}
+
+#[test]
+fn a_lost_receipt_has_the_price_of_its_time_and_not_of_its_number() {
+    let dir = tempfile::tempdir().unwrap();
+    let books = Books::open(dir.path(), "one").unwrap();
+    for (run, time, price) in [(1, 100, 10), (2, 200, 5)] {
+        books.note_price(time, price).unwrap();
+        count(&books, 0.into(), &page(1, 0.into(), &[run]), price).unwrap();
+    }
+    let rebuilt = Books::open(&dir.path().join("rebuilt"), "one").unwrap();
+    rebuilt.rebuild(&books.prices(5).unwrap()).unwrap();
+    assert_eq!([101, 199].map(|time| rebuilt.prices(5).unwrap().of_lost(0, 0, time)), [10, 5]);
 }

@@ -1,0 +1,74 @@
+//! Work that the contract has paid is paid just once, though a restore loses its receipt.
+
+use std::fs;
+
+use serde_json::json;
+use shardproof_lab::process::Process;
+use shardproof_lab::scratch::Scratch;
+use shardproof_lab::staking::{Member, Stage, until};
+use shardproof_market::U256;
+use shardproof_worker::RECORD_FILE;
+
+use crate::faults::maintain;
+use crate::pay::without_judges;
+
+async fn await_notes(member: &Member, kind: &str, count: usize) {
+    let record = || fs::read_to_string(member.dir.join(RECORD_FILE));
+    until(kind, async || Ok(record()?.matches(kind).count() >= count)).await.unwrap();
+}
+
+/// The worker has collected for two runs, of which the service has lost one. Returns the pay for each.
+async fn lose_a_paid_receipt(stage: &Stage) -> (Member, Process, U256) {
+    let member = stage.enrol("worker").await.unwrap();
+    let (worker, coordinator) =
+        (stage.start(&member, None).unwrap(), &stage.cluster.coordinators[0]);
+    stage.prove(0).await.unwrap();
+    let each = stage.tally().await.unwrap()[&member.address];
+    coordinator.process.kill();
+    maintain(stage, "backup --out").await;
+    stage.prove(0).await.unwrap();
+    assert_eq!(stage.collect(&member, each + each).await.unwrap(), each + each);
+    await_notes(&member, "\"receipt\":1", 1).await;
+    stage.market.kill();
+    coordinator.process.kill();
+    fs::remove_dir_all(&coordinator.disk).unwrap();
+    maintain(stage, "restore --replace --accept-loss --from").await;
+    await_notes(&member, "\"closed\"", 1).await;
+    (member, worker, each)
+}
+
+#[tokio::test]
+async fn no_claim_stands_against_the_restored_feed_for_what_the_contract_has_paid() {
+    let dir = Scratch::new();
+    let stage = without_judges(&dir).await;
+    let (member, _worker, _) = lose_a_paid_receipt(&stage).await;
+    stage.market.restart().unwrap();
+    stage.collect(&member, U256::ZERO).await.unwrap();
+    stage.tally().await.unwrap();
+    let run = async |words: &str| stage.run(words, &member.owner).await;
+    let signer = run("earnings --dir worker").await.unwrap()["signers"][0].take();
+    let claim =
+        format!("claim claim.json --receipts receipts.json --signer {}", signer.as_str().unwrap());
+    let stands_offline = async || {
+        run("earnings --dir worker --claim claim.json --all").await?;
+        let mut offline = std::process::Command::new(env!("CARGO_BIN_EXE_shardproof"));
+        Ok(offline.args(claim.split(' ')).current_dir(dir.path()).output()?.status.success())
+    };
+    until("the feed alone shows a lost run", stands_offline).await.unwrap();
+    crate::assert_refused(run(&claim).await, "the claim does not stand");
+}
+
+#[tokio::test]
+async fn pay_whose_receipt_the_books_have_lost_too_does_not_come_out_of_later_pay() {
+    let dir = Scratch::new();
+    let stage = without_judges(&dir).await;
+    let (member, _worker, each) = lose_a_paid_receipt(&stage).await;
+    fs::remove_dir_all(dir.path().join("market")).unwrap();
+    stage.prove(1).await.unwrap();
+    stage.market.restart().unwrap();
+    assert_eq!(stage.collect(&member, U256::ZERO).await.unwrap(), U256::ZERO);
+    for due in [each, U256::ZERO] {
+        let said = stage.run("stake collect --dir worker", &member.owner).await.unwrap();
+        assert_eq!(said, json!({ "collected": due.to_string() }));
+    }
+}
