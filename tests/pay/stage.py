@@ -52,9 +52,8 @@ class Stage:
 
     def run(self, words, *more, program=BIN / "shardproof", fine=(0,)):
         command = [program, *words.split(), *more]
-        done = subprocess.run(
-            command, capture_output=True, text=True, timeout=300, env=self.env, cwd=self.dir
-        )
+        setting = {"text": True, "timeout": 300, "env": self.env, "cwd": self.dir}
+        done = subprocess.run(command, check=False, capture_output=True, **setting)
         assert done.returncode in fine, f"{words}: {done.stdout[-300:]} {done.stderr[-600:]}"
         return done.stdout
 
