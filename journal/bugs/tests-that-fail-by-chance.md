@@ -45,3 +45,4 @@ An independent reading listed the tests that still raced.
 | In `crash_points.rs`, a crash could come before the chosen liar had its inputs, so the point was tried again. | The liar is chosen only as it computes. Every batch must have exactly one, and no point is tried twice. |
 | Two tests compared wall times. | They count CPU time and ticks. |
 | A test that hung held the whole run. | It fails after 40 minutes. |
+| The test of a straggler plays its scene again if the leader paused, so it could miss a rare fault. | The same is now asserted in virtual time too, once, and with no excuse. |

@@ -1,5 +1,6 @@
-//! The chain of receipts, when one cannot be drawn up or its head is lost.
+//! Receipts: their lines, and their chain when one cannot be drawn up or its head is lost.
 
+use shardproof_circuit::Digest;
 use shardproof_coordinator::records::ReceiptRecord;
 use shardproof_coordinator::{
     Workshop,
@@ -11,10 +12,17 @@ use shardproof_coordinator::{
     storing::StoredValue,
     time::SECOND,
 };
-use shardproof_protocol::{Identity, SignedReceipt};
+use shardproof_protocol::{
+    Identity, Report, SignedReceipt,
+    api::{Credit, Receipt, WorkerState},
+};
 use shardproof_store::{Blobs, Error};
 
-use crate::rig::{Store, core_with_a_circuit, submit};
+use crate::{
+    rig::{Store, core_with_a_circuit, submit},
+    service::{Service, truth},
+    trial::address,
+};
 
 fn shop() -> Workshop {
     Workshop::new(Blobs::in_memory(), Blobs::in_memory(), Identity::from_seed([1; 32]))
@@ -45,17 +53,21 @@ fn unavailable() -> Setback {
     Error::Unavailable("a test".into()).into()
 }
 
-/// The batches of the feed, which must be a chain.
 async fn batches(core: &mut Core) -> Vec<u64> {
-    let (mut batches, mut previous) = (Vec::new(), None);
+    feed(core, &shop().blobs).await.iter().map(|receipt| receipt.batch).collect()
+}
+
+/// The feed, which must be a chain.
+async fn feed(core: &mut Core, blobs: &Blobs) -> Vec<Receipt> {
+    let (mut feed, mut previous) = (Vec::new(), None);
     for (number, found) in core.proving(|p| p.receipts(0, 9)) {
         let Lookup::Here(stored) = found else { panic!("{number} is archived") };
         let SignedReceipt { receipt, digest, .. } =
-            stored.load::<ReceiptRecord>(&shop().blobs).await.unwrap().into();
+            stored.load::<ReceiptRecord>(blobs).await.unwrap().into();
         assert_eq!((receipt.number, receipt.previous), (number, previous.replace(digest)));
-        batches.push(receipt.batch);
+        feed.push(receipt);
     }
-    batches
+    feed
 }
 
 fn cancelled_jobs(count: u64) -> (Store, shardproof_prover::fixture::Fixture) {
@@ -249,4 +261,46 @@ fn old_receipts_leave_the_metadata_store_once_archiving_succeeds() {
     }
     store.follow(&mut core);
     assert!((0..count).filter(|&number| store.0.contains_key(&key::receipt(number))).eq(8..count));
+}
+
+/// In virtual time the leader never pauses, so nothing excuses the straggler.
+#[tokio::test]
+async fn a_straggler_is_late_and_unresponsive_and_its_stand_in_is_credited() {
+    let mut service = Service::start(4).await;
+    // Nobody is late who may be waiting for the store.
+    let keys = Vec::from_iter(
+        service.cut.shards.iter().chain(&service.cut.bases).map(|key| Digest::of(key)),
+    );
+    for &session in service.sessions.keys() {
+        service.core.report(session, Report::Cached { gained: keys.clone(), lost: Vec::new() });
+    }
+    service
+        .run(20 * SECOND, |worker, request| match (worker, request.query.name()) {
+            (0, "wires") | (1.., _) => truth(worker, request),
+            _ => Vec::new(),
+        })
+        .await;
+    assert!(service.is_proved());
+    let workers = service.core.fleet(|fleet| fleet.workers());
+    let unready = workers.iter().filter(|it| it.state != WorkerState::Ready);
+    let unready = Vec::from_iter(unready.map(|it| (it.address, it.state)));
+    assert_eq!(unready, [(address(0), WorkerState::Unresponsive)]);
+
+    let [receipt] = feed(&mut service.core, &service.shop.blobs).await.try_into().unwrap();
+    let (mut late, mut hedged) = (Vec::new(), Vec::new());
+    for paid in receipt.workers {
+        for line in paid.lines {
+            let has_stopped = paid.worker == address(0) && line.barrier > 0;
+            assert_eq!(line.credit == Credit::Late, has_stopped, "{line:?}");
+            match line.credit {
+                Credit::Late => late.push((line.chunk, line.barrier)),
+                Credit::UsedHedge => hedged.push((line.chunk, line.barrier)),
+                other => assert_eq!(other, Credit::Used),
+            }
+        }
+    }
+    late.sort();
+    hedged.sort();
+    assert!(!late.is_empty());
+    assert_eq!(late, hedged);
 }
