@@ -1,6 +1,7 @@
 //! Which witnesses wait for a span, for how long, and in whose quota.
 
 mod orders;
+mod world;
 
 use shardproof_circuit::Digest;
 use shardproof_coordinator::{
