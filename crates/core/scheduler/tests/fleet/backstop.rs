@@ -310,3 +310,17 @@ fn a_lone_worker_far_beyond_the_limits_is_not_given_a_sitters_chunks_one_at_a_ti
     let time = rig.finish();
     assert!(time < 2 * STEPS.len() as Time * delay, "{time}");
 }
+
+#[test]
+fn with_nobody_proven_no_crowd_of_later_strangers_keeps_a_request_from_one_who_has_waited() {
+    let mut rig = Rig::new(Tuning::default(), 1, 0);
+    (0..4).for_each(|number| _ = rig.join(number, Habit::Sits));
+    rig.wait(SECOND);
+    rig.join(4, Habit::Answers);
+    rig.wait(SECOND);
+    (5..1000).for_each(|number| _ = rig.join(number, Habit::Sits));
+    rig.wait(SECOND);
+    rig.prove(0);
+    let ahead = rig.sent.iter().position(|sent| sent.worker == address(4)).unwrap();
+    assert!(ahead <= 8, "{ahead} were asked first");
+}
