@@ -1,8 +1,10 @@
 //! What the commands that read a feed share. Each cell has its own, and they read them all.
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
+use futures::future::join_all;
 use shardproof_client::{Client, Error};
 
+use crate::output::Outcome;
 use crate::service::Service;
 
 /// The arguments of a command that reads a feed.
@@ -40,10 +42,7 @@ pub struct Source {
 impl Part {
     /// In the order of the cells.
     pub async fn sources(&self, client: &Client) -> Result<Vec<Source>> {
-        let cells = match self.cell {
-            Some(cell) => vec![(cell, client.in_cell(cell))],
-            None => client.feeds().await?,
-        };
+        let cells = cells(client, self.cell).await?;
         let from = if self.from == [0] { vec![0; cells.len()] } else { self.from.clone() };
         ensure!(
             from.len() == cells.len(),
@@ -53,6 +52,41 @@ impl Part {
         );
         let source = |((cell, client), from)| Source { cell, client, from };
         Ok(cells.into_iter().zip(from).map(source).collect())
+    }
+}
+
+/// The cell that is named, or else all, each with its client.
+pub async fn cells(client: &Client, named: Option<u32>) -> Result<Vec<(u32, Client)>, Error> {
+    match named {
+        Some(cell) => Ok(vec![(cell, client.in_cell(cell))]),
+        None => client.feeds().await,
+    }
+}
+
+/// Shows the entries of each cell that can be read, so that an outage hides no other cell's. It
+/// then fails if any cannot.
+pub async fn show_cells<T>(
+    reads: impl Iterator<Item = (u32, impl Future<Output = Result<Vec<T>, Error>>)>,
+    show: impl FnOnce(&[T]) -> Result<Outcome>,
+) -> Result<Outcome> {
+    let (cells, reads): (Vec<_>, Vec<_>) = reads.unzip();
+    let (mut entries, mut away, mut cause) = (Vec::new(), Vec::new(), None);
+    for (cell, read) in cells.iter().zip(join_all(reads).await) {
+        match read {
+            Ok(own) => entries.extend(own),
+            Err(error) => {
+                away.push(cell);
+                cause.get_or_insert(error);
+            }
+        }
+    }
+    match cause {
+        None => show(&entries),
+        Some(error) if away.len() == cells.len() => Err(error.into()),
+        Some(error) => {
+            show(&entries)?;
+            Err(error).context(format!("this list lacks the cells {away:?}"))
+        }
     }
 }
 

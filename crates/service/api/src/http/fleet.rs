@@ -8,7 +8,7 @@ use axum::{Json, extract::Query, extract::State};
 use futures::future::try_join_all;
 use serde::{Deserialize, de::DeserializeOwned};
 use shardproof_protocol::api::TERM;
-use shardproof_protocol::api::{ErrorCode, Overview, Revocation, WorkerState, WorkerStatus};
+use shardproof_protocol::api::{ErrorCode, Overview, Revocation, WorkerStatus};
 use utoipa::IntoParams;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
@@ -82,10 +82,7 @@ async fn list_workers(
 ) -> Answer<Json<Vec<WorkerStatus>>> {
     let mut all = api.node.leader()?.workers().await?;
     all.extend(of_other_cells::<Vec<_>>(&api, cell, "/v1/workers", &headers).await?.concat());
-    // A worker that has moved may still be listed as gone by its former cell.
-    all.sort_by_key(|it| (it.address, it.state != WorkerState::Faulty, !it.connected));
-    all.dedup_by_key(|it| it.address);
-    Ok(Json(all))
+    Ok(Json(WorkerStatus::merge(all)))
 }
 
 /// Revoke a worker's ticket (operators and markets)

@@ -1,8 +1,7 @@
 use anyhow::Result;
-use futures::future::try_join_all;
 use shardproof_protocol::api::VerdictSummary;
 
-use crate::feed::{Feed, Source, export, numbered};
+use crate::feed::{Feed, Source, export, numbered, show_cells};
 use crate::output::{Outcome, Output};
 use crate::service::lines;
 
@@ -28,8 +27,8 @@ pub fn run(args: Args, output: Output) -> Result<Outcome> {
             true => it.client.verdict_page(it.from).await,
             false => it.client.verdicts(it.from).await,
         };
-        let verdicts = try_join_all(sources.iter().map(read)).await?.concat();
-        output.yes(&verdicts, lines(&verdicts, "no verdicts", line))
+        let reads = sources.iter().map(|it| (it.cell, read(it)));
+        show_cells(reads, |all| output.yes(all, lines(all, "no verdicts", line))).await
     })
 }
 

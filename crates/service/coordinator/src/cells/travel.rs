@@ -62,6 +62,7 @@ pub(super) struct Travel {
     /// With the cell that each did not go to.
     refused: BTreeMap<Address, (u32, Instant)>,
     errands: Vec<Errand>,
+    has_followed: bool,
 }
 
 impl Travel {
@@ -85,6 +86,10 @@ impl Travel {
         musters: &[Option<Muster>],
     ) {
         let here = BTreeSet::from_iter(connected.iter().map(|it| it.address));
+        // A liaison that failed in this term may have left moves that nothing else would end.
+        if !std::mem::replace(&mut self.has_followed, true) {
+            self.errands.extend(here.iter().copied().map(Errand::Stay));
+        }
         let is_idle = BTreeMap::from_iter(spares.iter().map(|it| (it.address, it.is_idle)));
         let is_led = |cell: u32| musters.get(cell as usize).is_some_and(Option::is_some);
         self.left.retain(|(_, at)| at.elapsed() < LANDING);
@@ -163,5 +168,22 @@ impl Travel {
 
     pub fn has_ever_refused(&self, worker: Address) -> bool {
         self.refused.contains_key(&worker)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_liaison_that_starts_again_calls_off_the_moves_of_the_one_before() {
+        let mut core = Core::recover(0, <_>::default(), [0; 32], <_>::default(), [].into());
+        let worker = Address([7; 20]);
+        core.join(worker, <_>::default()).unwrap();
+        let (connected, mut travel) = (core.fleet(|fleet| fleet.workers()), Travel::default());
+        travel.follow(&connected, &[], &[]);
+        assert!(matches!(travel.take_errands()[..], [Errand::Stay(it)] if it == worker));
+        travel.follow(&connected, &[], &[]);
+        assert!(travel.take_errands().is_empty());
     }
 }

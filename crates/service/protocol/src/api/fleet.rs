@@ -66,6 +66,15 @@ pub struct WorkerStatus {
     pub peak_memory_bytes: u64,
 }
 
+impl WorkerStatus {
+    /// One list from those of several cells. A worker that has moved may still be listed as gone by its former cell.
+    pub fn merge(mut all: Vec<Self>) -> Vec<Self> {
+        all.sort_by_key(|it| (it.address, it.state != WorkerState::Faulty, !it.connected));
+        all.dedup_by_key(|it| it.address);
+        all
+    }
+}
+
 /// One entry of the feed of verdicts.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct VerdictSummary {
