@@ -93,7 +93,7 @@ fn source(bytes: &[u8]) -> Source {
 fn session() {
     let request = Digest::of(b"");
     let (keys, chunks) = (vec![request], vec![(RUN, 1)]);
-    let hello = Hello { threads: 1, cache_bytes: 1 << 30, keys, chunks };
+    let hello = Hello { threads: 1, cache_bytes: 1 << 30, keys, chunks, begun: Vec::new() };
     seed("session", pb::FromWorker::from(hello).encode_to_vec());
     for report in [
         Report::Dropped { request, why: Dropped::Draining },

@@ -107,6 +107,13 @@ pub struct Hello {
     pub keys: Vec<Digest>,
     /// Each run and chunk for which it has state, work in hand or replies.
     pub chunks: Vec<(Id, u32)>,
+    /// The requests that it has in hand, and then those that it has answered, the latest first.
+    pub begun: Vec<Digest>,
+}
+
+impl Hello {
+    /// Only so many of [`Self::begun`] are sent or read.
+    pub const MOST_BEGUN: usize = 256;
 }
 
 /// From a worker to the coordinator.

@@ -168,13 +168,10 @@ fn recall() -> impl Strategy<Value = Recall> {
 
 #[test]
 fn hellos() {
-    let lists = (vec(digest(), 0..3), vec((id(), any::<u32>()), 0..3));
+    let lists = (vec(digest(), 0..3), vec((id(), any::<u32>()), 0..3), vec(digest(), 0..3));
     let hellos =
-        (any::<(u32, u64)>(), lists).prop_map(|((threads, cache_bytes), (keys, chunks))| Hello {
-            threads,
-            cache_bytes,
-            keys,
-            chunks,
+        (any::<(u32, u64)>(), lists).prop_map(|((threads, cache_bytes), (keys, chunks, begun))| {
+            Hello { begun, threads, cache_bytes, keys, chunks }
         });
     on_the_wire(pb::FromWorker::into_hello).round_trips(hellos);
 }

@@ -90,7 +90,7 @@ pub struct Rig {
 }
 
 impl Job {
-    fn request(&self, chunk: u32) -> Digest {
+    pub fn request(&self, chunk: u32) -> Digest {
         let name = (self.workload.job.run, self.attempt, self.barrier, chunk);
         Digest::of(format!("{name:?}").as_bytes())
     }

@@ -96,7 +96,7 @@ impl Fleet {
     pub(crate) fn join(
         &mut self,
         worker: Address,
-        Hello { threads, cache_bytes, keys, mut chunks, .. }: Hello,
+        Hello { threads, cache_bytes, keys, mut chunks, begun, .. }: Hello,
         is_live: impl Fn(Id) -> bool,
     ) -> Result<SessionId, ApiError> {
         if self.banned.contains(&worker) {
@@ -111,6 +111,7 @@ impl Fleet {
             let message = format!("the fleet is full at {most} workers");
             ApiError::new(ErrorCode::QueueFull, message).retry_after(10_000)
         })?;
+        self.scheduler.has_begun(worker, begun);
         self.scheduler.rest(worker, self.supply.is_drained(&worker));
         self.sessions_so_far += 1;
         let session = SessionId { worker, number: self.sessions_so_far };

@@ -17,6 +17,7 @@ impl pb::FromWorker {
             threads: hello.threads,
             cache_bytes: hello.cache_bytes,
             keys: read_digests(hello.keys)?,
+            begun: read_digests(hello.begun.into_iter().take(Hello::MOST_BEGUN).collect())?,
             chunks: chunks.collect::<Result<_, Status>>()?,
         })
     }
@@ -67,6 +68,7 @@ impl From<Hello> for pb::FromWorker {
             threads: hello.threads,
             cache_bytes: hello.cache_bytes,
             keys: write_digests(hello.keys),
+            begun: write_digests(hello.begun),
             chunks: chunks
                 .map(|(run, chunk)| pb::hello::Chunk { run: run.0.into(), chunk })
                 .collect(),
