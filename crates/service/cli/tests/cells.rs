@@ -280,6 +280,39 @@ async fn a_coordinator_that_no_worker_reaches_is_handed_no_cell() {
     service.spread_over(2).await;
 }
 
+/// The first liar changes the challenges, so nothing that the second answers is asked again.
+#[tokio::test]
+async fn two_liars_of_one_attempt_are_convicted_and_unpaid_on_chunks_of_real_size() {
+    const GATES: u64 = 1 << 16;
+    let binary = Path::new(env!("CARGO_BIN_EXE_shardproof"));
+    let folder = Scratch::new();
+    let setup = OneMachine::new(binary, folder.path()).setup(GATES).unwrap();
+    let mut plan = ClusterConfig::new(binary, folder.path(), setup, vec!["north".into()]);
+    plan.coordinator_flags = ["--spread", "--no-hedging"].map(String::from).into();
+    let cluster = Cluster::start(plan).await.unwrap();
+    let rogue = |lie| Role::Rogue(["--behaviour", lie].map(String::from).into());
+    let roles = vec![rogue("lie:wires"), rogue("fitted-helper"), Role::Worker, Role::Worker];
+    cluster.fleet.add(roles).unwrap();
+    let operator = cluster.operator().unwrap();
+    await_workers(&operator, 4).await.unwrap();
+    let (generator, file) =
+        (Generator::new(Kind::Random, GATES, 1).unwrap(), folder.path().join("circuit"));
+    generator.write_circuit(&file).unwrap();
+    let config = cluster.tenant("north").unwrap();
+    let tenant = Tenant::register("north", config, generator, &file, Some(GATES / 4)).await;
+    let liars = BTreeSet::from_iter(cluster.fleet.workers()[..2].iter().map(|it| it.address));
+    let service = Service { cluster, operator, folder };
+    service.prove(&tenant.unwrap()).await;
+
+    let receipt = until("the receipt", async || service.operator.receipts(0).await.ok()?.pop());
+    for account in receipt.await.receipt.receipt.workers {
+        let is_paid = account.lines.iter().any(|line| line.credit.is_earned());
+        assert_eq!(is_paid, !liars.contains(&account.worker), "{account:?}");
+    }
+    let verdicts = service.operator.verdicts(0).await.unwrap();
+    assert_eq!(BTreeSet::from_iter(verdicts.iter().map(|it| it.worker)), liars);
+}
+
 #[tokio::test]
 async fn a_lent_worker_keeps_its_standing() {
     let service = Service::start(4, |_| ()).await;
@@ -315,6 +348,27 @@ async fn a_listed_cell_that_has_lost_its_stores_is_not_founded_again_and_stops_n
     // Nor does a deployment that somebody founds in its place pass for it.
     run("found", &lost);
     service.await_log("but cell 1 is deployment").await;
+}
+
+#[tokio::test]
+async fn a_cell_that_is_away_hides_no_other_cells_workers_or_verdicts() {
+    let service = Service::start(0, |plan| plan.cells = 2).await;
+    let coordinator = &service.cluster.coordinators[0];
+    service.workers(1).await;
+    coordinator.process.kill();
+    std::fs::remove_dir_all(coordinator.disk.join("cells/1")).unwrap();
+    coordinator.process.restart().unwrap();
+    service.workers(0).await;
+    let token = service.cluster.credentials.operator(&[]).unwrap().token;
+    for list in ["workers", "verdicts"] {
+        let mut command = std::process::Command::new(env!("CARGO_BIN_EXE_shardproof"));
+        command.args([list, "--patience", "5", "--url", &coordinator.api, "--token", &token]);
+        let output = command.output().unwrap();
+        assert_eq!(output.stdout, format!("no {list}\n").as_bytes(), "{output:?}");
+        let is_named = String::from_utf8_lossy(&output.stderr).contains("lacks the cells [1]");
+        assert!(is_named && !output.status.success(), "{output:?}");
+        assert!(command.args(["--cell", "0"]).output().unwrap().status.success());
+    }
 }
 
 #[tokio::test]

@@ -106,23 +106,51 @@ async fn pay_is_exact_through_a_reorganization_lost_books_and_a_restore() {
 }
 
 #[tokio::test]
+async fn a_judge_that_cannot_pay_for_its_objection_says_what_it_needs() {
+    let dir = Scratch::new();
+    let stage = stage(&dir, &[]).await;
+    let victim = stage.enrol("victim").await.unwrap();
+    stage.judges.iter().for_each(|(judge, _)| judge.kill());
+    let (market, charge) = (await_admission(&stage, &victim).await, false_charge(&victim));
+    for (_, colluder) in &stage.judges[..4] {
+        market.vote(&Vote::sign(colluder, charge)).await.unwrap();
+    }
+    let is_accused = async || Ok(stage.standing(&victim).await? == Standing::Accused);
+    until("it is accused", is_accused).await.unwrap();
+
+    let (judge, key) = &stage.judges[4];
+    let fund = async |wei| stage.chain.call("anvil_setBalance", json!([key.address(), wei])).await;
+    fund("0x0").await.unwrap();
+    judge.restart().unwrap();
+    await_log(judge, "to be sure of objecting").await;
+    fund("0x10000000000000000").await.unwrap();
+    await_objections(&stage, &victim, 0b10000).await;
+}
+
+fn false_charge(victim: &Member) -> Charge {
+    let (key, request) = (Identity::load(victim.dir.join("identity")).unwrap(), Digest([1; 32]));
+    let signature = Reply::sign(&key, request, "true".into()).signature();
+    let (lie, truth) = (Digest::of(b"true"), Digest::of(b"false"));
+    Charge { worker: victim.address, request, lie, signature, truth }
+}
+
+async fn await_admission(stage: &Stage, member: &Member) -> Counter {
+    let market = Counter::new(&stage.market_url.parse().unwrap()).unwrap();
+    let has_ticket = async || market.ticket(member.address).await.and(Ok(true));
+    until("it is admitted", has_ticket).await.unwrap();
+    market
+}
+
+#[tokio::test]
 async fn a_judge_objects_without_a_bundle_whatever_is_down_or_undone() {
     let dir = Scratch::new();
     let stage = stage(&dir, &[]).await;
     let victim = stage.enrol("victim").await.unwrap();
     stage.judges.iter().for_each(|(judge, _)| judge.kill());
     stage.cluster.coordinators[0].process.kill();
-    let (key, request) = (Identity::load(victim.dir.join("identity")).unwrap(), Digest([1; 32]));
-    let signature = Reply::sign(&key, request, "true".into()).signature();
-    let (lie, truth) = (Digest::of(b"true"), Digest::of(b"false"));
-    let charge = Charge { worker: victim.address, request, lie, signature, truth };
-
-    let market = Counter::new(&stage.market_url.parse().unwrap()).unwrap();
-    until("it is admitted", async || market.ticket(victim.address).await.and(Ok(true)))
-        .await
-        .unwrap();
+    let (market, charge) = (await_admission(&stage, &victim).await, false_charge(&victim));
     assert_refused(market.vote(&Vote::sign(&stage.payer, charge)).await, "no judge's vote");
-    let unsigned = Charge { lie: request, ..charge };
+    let unsigned = Charge { lie: charge.request, ..charge };
     assert_refused(market.vote(&Vote::sign(&stage.judges[0].1, unsigned)).await, "no judge's vote");
     for (_, colluder) in &stage.judges[..4] {
         market.vote(&Vote::sign(colluder, charge)).await.unwrap();

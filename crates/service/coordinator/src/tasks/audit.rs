@@ -1,5 +1,5 @@
 //! Replaying each request that got different answers, each chunk that may hide a second liar, and a
-//! random one of each worker's unvouched answers.
+//! random one of each worker's unvouched answers. With no proof, it replays as many more as it may.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -26,6 +26,9 @@ use crate::{
 /// Blame is paid for too. So in a run that was proved, one sample for this many chunks is the most
 /// that goes to workers whose pay does not depend on it.
 const CHUNKS_PER_SAMPLE_IF_PROVED: usize = 8;
+/// In a run with no proof, so many more answers are replayed, within this part of the allowance.
+const MORE_SAMPLES: usize = 256;
+const SHARE_OF_ALLOWANCE: usize = 4;
 
 pub(super) async fn audit(task: &Audit, shop: &Workshop) -> Result<Audited, Setback> {
     let (journal, is_proved) =
@@ -143,6 +146,11 @@ async fn sample(
     let most =
         (assignment.chunks() as usize).div_ceil(CHUNKS_PER_SAMPLE_IF_PROVED).min(task.allowance);
     let (mut audited, mut lost_chunks) = (Audited::default(), BTreeMap::new());
+    let replay_of = |line: &Line| {
+        let (request, replies) = (line.request(assignment, queries)?, vec![line.testimony()?]);
+        Some(Computation::settle(assignment.clone(), request, replies))
+    };
+    let mut rest = Vec::new();
     for own in by_worker(lines, &mut rng) {
         let (worker, is_spare) = (own[0].worker, own[0].is_consistent);
         let (mut left, mut lacks) = (Vec::from_iter(0..own.len()), None);
@@ -152,10 +160,8 @@ async fn sample(
         {
             left.retain(|&it| it != drawn);
             let line = own[drawn];
-            let Some(request) = line.request(assignment, queries) else { continue };
+            let Some(sample) = replay_of(&line) else { continue };
             if !lost_chunks.contains_key(&line.chunk) {
-                let replies = line.testimony().into_iter().collect();
-                let sample = Computation::settle(assignment.clone(), request, replies);
                 lost_chunks.extend(court.replay(sample).await?.map(|lack| (line.chunk, lack)));
             }
             let lack = lost_chunks.get(&line.chunk).copied();
@@ -165,6 +171,18 @@ async fn sample(
         match is_done || is_spare {
             true => audited.clearance.passed.extend([worker]),
             false => audited.lacks = audited.lacks.max(lacks),
+        }
+        rest.extend(left.into_iter().map(|it| own[it]));
+    }
+    rest.retain(|_| !task.journal.record.is_proved());
+    rest.shuffle(&mut rng);
+    rest.truncate(MORE_SAMPLES.min(task.allowance / SHARE_OF_ALLOWANCE));
+    for line in rest {
+        let is_open =
+            !court.convicts.contains(&line.worker) && !lost_chunks.contains_key(&line.chunk);
+        if let Some(sample) = replay_of(&line).filter(|_| is_open) {
+            lost_chunks.extend(court.replay(sample).await?.map(|lack| (line.chunk, lack)));
+            audited.samples += 1;
         }
     }
     Ok(audited)

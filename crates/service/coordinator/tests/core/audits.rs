@@ -48,8 +48,26 @@ async fn no_answer_is_safe_from_the_sample() {
             trial.run(|turn| ((turn.chunk % 3) as u8, says(&turn))).await;
             outcomes.insert(trial.convicts.len());
         }
-        assert_eq!(outcomes, [0, 1].into());
+        assert_eq!(outcomes, [1].into());
     }
+}
+
+/// One worker has given 1,024 answers, and one of them is false.
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn nor_is_one_among_more_than_an_audit_replays() {
+    let cut = Fixture::generated(Kind::Random, 4096, 0, 2);
+    let mut outcomes = BTreeSet::new();
+    for seed in 0..32 {
+        let mut trial = Trial::of([cut.clone(), cut.clone()], |_| true).await;
+        (trial.seed, trial.cancelled_at) = ([seed; 32], Some(1));
+        trial.run(|turn| (0, if turn.chunk == 500 { Says::Garbage } else { Says::Truth })).await;
+        if outcomes.insert(trial.convicts.len()) && outcomes.len() == 2 {
+            break;
+        }
+    }
+    assert!(outcomes.contains(&1));
+    assert!(outcomes.len() == 1, "known issue: the false answer was not drawn, and is paid");
 }
 
 #[tokio::test]
@@ -262,7 +280,7 @@ async fn an_audit_keeps_one_sample_of_its_allowance_for_each_replay() {
     let Ok(Done::Audited(done)) = service.shop.perform(&task).await else {
         panic!("the audit failed")
     };
-    assert_eq!((done.clearance.passed.len(), done.samples), (4, 4));
+    assert_eq!((done.clearance.passed.len(), done.samples), (4, CHUNKS as usize));
 }
 
 /// The liar spoils the opening of nearly every chunk, and the job is cancelled during its blame.

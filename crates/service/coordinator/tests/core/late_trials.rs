@@ -689,6 +689,22 @@ async fn its_liar_is_convicted_though_the_replies_were_lost_before_that() {
     assert!(convicts == 1, "known issue: no copy of the signature exists");
 }
 
+/// The job goes on in a fresh run.
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn so_is_one_whose_journal_entry_has_lost_every_copy() {
+    let mut service = Service::start(4).await;
+    service.run(500 * MILLISECOND, lies_in_the_table).await;
+    service.store.0.iter_mut().rfind(|(key, _)| key.starts_with("entry/")).unwrap().1.clear();
+    service.change_leader();
+    (0..4).for_each(|worker| service.join(worker));
+    service.run(5 * SECOND, truth).await;
+    let lost = service.receipt(0).await;
+    let mut lines = lost.workers.iter().flat_map(|it| &it.lines);
+    assert!(service.is_proved() && lines.all(|it| lost.steps[it.barrier as usize] != "table"));
+    assert!(service.faulty() == 1, "known issue: no copy of the signature can be found");
+}
+
 async fn with_a_lie_and_damaged_slices() -> Service {
     let mut service = Service::start(4).await;
     service.damage_blobs(keys::UPLOADS).await;

@@ -11,6 +11,7 @@ use super::history::{Answer, Ask};
 use super::receipts::check_feed;
 use super::report::{Promise, Report, hold};
 use super::view::{Known, Name, View};
+use crate::damage::Place;
 use crate::rogue::{self, Event};
 
 /// Returns each convict, with the run that its evidence is from.
@@ -114,18 +115,20 @@ pub fn check(view: &View, report: &mut Report) -> BTreeSet<(Address, Id)> {
 
 /// Evidence holds the chunk's keys, so a lie about a chunk that lacks one during its job may go unpunished.
 fn lacks_keys(view: &View, lie: &rogue::Record) -> bool {
-    meets_damage(view, lie, |blob| lie.keys.iter().any(|key| blob == format!("keys/{key}")))
+    damage_met(view, lie).any(|it| lie.keys.iter().any(|key| it.key() == format!("keys/{key}")))
 }
 
-/// Whether such a blob was damaged while the lie's job was live.
-pub(super) fn meets_damage(view: &View, lie: &rogue::Record, is_it: impl Fn(&str) -> bool) -> bool {
-    let Some(batch) = view.batches.get(&Name { tenant: &lie.tenant, batch: lie.batch }) else {
-        return false;
-    };
-    let ended =
-        batch.sightings.iter().filter(|(_, seen)| seen.is_final()).map(|(line, _)| line.end);
-    let mut damaged = view.damaged_inputs(batch, ended.min().unwrap_or(u64::MAX));
-    damaged.any(|place| is_it(place.key()))
+/// Each input that was damaged while the lie's job was live, once for each spell.
+pub(super) fn damage_met<'a>(
+    view: &View<'a>,
+    lie: &rogue::Record,
+) -> std::vec::IntoIter<&'a Place> {
+    let name = Name { tenant: &lie.tenant, batch: lie.batch };
+    let met = view.batches.iter().filter(|(it, _)| **it == name).flat_map(|(_, batch)| {
+        let ends = batch.sightings.iter().filter(|(_, seen)| seen.is_final());
+        view.damaged_inputs(batch, ends.map(|(line, _)| line.end).min().unwrap_or(u64::MAX))
+    });
+    Vec::from_iter(met).into_iter()
 }
 
 /// The request to which the evidence shows a false answer.

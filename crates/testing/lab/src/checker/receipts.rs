@@ -8,7 +8,7 @@ use shardproof_protocol::{Address, Id};
 use super::history::{Answer, Ask};
 use super::report::{Promise, Report, hold};
 use super::view::{Known, Line, Name, Seen, View};
-use crate::rogue::Event;
+use crate::rogue::{Event, Record};
 
 /// Every page, read from some number on, is part of the feed as it is at the end.
 pub fn check_feed<T: PartialEq>(
@@ -140,7 +140,8 @@ fn forfeits_once_convicted(view: &View, feed: &[NumberedReceipt], report: &mut R
     }
 }
 
-/// Where no proof vouches for its answers, a worker is paid only if one of them was true.
+/// Where no proof vouches for its answers, a worker is paid only if one of them was true. In a proved
+/// or a small run, it is paid for no false one.
 fn pays_nobody_for_garbage(view: &View, feed: &[NumberedReceipt], report: &mut Report) {
     let lies = view.record.logs.iter().filter(|each| each.event == Event::Lie);
     let lies: BTreeSet<_> = lies.map(|lie| (lie.worker, lie.request)).collect();
@@ -148,16 +149,23 @@ fn pays_nobody_for_garbage(view: &View, feed: &[NumberedReceipt], report: &mut R
     let seen = view.record.logs.iter().filter(|each| each.event == Event::Seen);
     let keep_logs: BTreeSet<_> = seen.map(|each| each.worker).collect();
     let (mut answers, mut has_a_truth) = (BTreeMap::new(), BTreeMap::new());
+    let mut truths = BTreeMap::<_, BTreeSet<_>>::new();
     for each in &view.record.logs {
         let Event::Signed(answer) = each.event else { continue };
         let asked = (each.worker, each.request);
         // Of two different answers to one request, a rogue makes one true.
         let is_second = *answers.entry(asked).or_insert(answer) != answer;
-        *has_a_truth.entry((each.worker, each.run)).or_insert(false) |=
-            is_second || !lies.contains(&asked);
+        let is_true = is_second || !lies.contains(&asked);
+        *has_a_truth.entry((each.worker, each.run)).or_insert(false) |= is_true;
+        let step = (each.worker, each.run, each.chunk, each.step.to_string());
+        truths.entry(step).or_default().extend(is_true.then_some(each.request));
     }
     for NumberedReceipt { number, receipt: signed } in feed {
-        let Receipt { run, proved, workers, .. } = &signed.receipt;
+        let Receipt { run, proved, workers, steps, chunk_rows, .. } = &signed.receipt;
+        // So few answers are all replayed, unless their inputs are damaged.
+        let lines: u64 = workers.iter().map(|it| it.lines.len() as u64).sum();
+        let is_small = lines <= 256 && lines * chunk_rows <= 1 << 18;
+        let is_exact = (*proved || is_small) && !lost_inputs(view, &signed.receipt);
         let needs_a_truth = |credit| match credit {
             Credit::Used | Credit::UsedHedge | Credit::Spare => !proved,
             Credit::Redone => true,
@@ -167,8 +175,23 @@ fn pays_nobody_for_garbage(view: &View, feed: &[NumberedReceipt], report: &mut R
             let signed = has_a_truth.get(&(earner.worker, *run));
             let earned = signed.copied().unwrap_or(!keep_logs.contains(&earner.worker));
             hold!(report, Receipts, earned, "receipt {number} pays {} for lies", earner.worker);
+            let mut paid = BTreeMap::<_, usize>::new();
+            for line in earner.lines.iter().filter(|it| is_exact && needs_a_truth(it.credit)) {
+                let step = steps.get(line.barrier as usize).cloned().unwrap_or_default();
+                *paid.entry((earner.worker, *run, line.chunk, step)).or_default() += 1;
+            }
+            for (step, lines) in paid {
+                let are_true = truths.get(&step).is_none_or(|all| all.len() >= lines);
+                hold!(report, Receipts, are_true, "receipt {number} pays for a false {step:?}");
+            }
         }
     }
+}
+
+fn lost_inputs(view: &View, Receipt { tenant, batch, run, .. }: &Receipt) -> bool {
+    let batch = view.batches.get(&Name { tenant, batch: *batch });
+    batch.is_some_and(|it| view.damaged_inputs(it, u64::MAX).next().is_some())
+        || view.damaged_journal(*run, u64::MAX)
 }
 
 fn pays_fairly(
@@ -210,20 +233,28 @@ fn pays_fairly(
     }
 }
 
-/// The workers for whom this is one of the first two runs with a lie while a key was damaged.
-/// Either may come to blame first, and that replays the liar's other chunks too.
+/// The workers who lied in this run and in another of the same circuit, during one spell of damage
+/// to a key of their chunks in it. Either may come to blame first, and that replays the liar's other chunks too.
 fn relapsers(view: &View, receipt: &Receipt) -> Vec<Address> {
-    let lies = view.record.logs.iter().filter(|it| it.event == Event::Lie);
-    let is_key = |blob: &str| blob.starts_with("keys/");
-    let lies = Vec::from_iter(lies.filter(|lie| super::blame::meets_damage(view, lie, is_key)));
-    let has_relapsed = |worker: &Address| {
-        let mut runs = lies.iter().filter(|it| it.worker == *worker).map(|it| it.run);
-        let first = runs.next().expect("it has lied");
-        runs.find(|&run| run != first).is_some_and(|second| [first, second].contains(&receipt.run))
+    let lies = Vec::from_iter(view.record.logs.iter().filter(|it| it.event == Event::Lie));
+    let circuit = |lie: &Record| {
+        view.batches.get(&Name { tenant: &lie.tenant, batch: lie.batch })?.last_status()?.1.circuit
+    };
+    let spells = |lie: &Record| {
+        let own = view.record.logs.iter().filter(|it| it.worker == lie.worker);
+        let keys = own.filter(|it| circuit(it) == circuit(lie)).flat_map(|it| &it.keys);
+        let keys = BTreeSet::from_iter(keys.map(|key| format!("keys/{key}")));
+        Vec::from_iter(super::blame::damage_met(view, lie).filter(|it| keys.contains(it.key())))
+    };
+    let is_relapse = |lie: &&&Record| {
+        let (own, is_alike) =
+            (spells(lie), |it: &&&Record| it.worker == lie.worker && circuit(it) == circuit(lie));
+        let others = lies.iter().filter(|it| it.run != lie.run).filter(is_alike);
+        others.flat_map(|it| spells(it)).any(|it| own.iter().any(|&own| std::ptr::eq(own, it)))
     };
     lies.iter()
         .filter(|lie| lie.run == receipt.run)
-        .map(|lie| lie.worker)
-        .filter(has_relapsed)
+        .filter(is_relapse)
+        .map(|it| it.worker)
         .collect()
 }

@@ -19,6 +19,8 @@ pub enum Behaviour {
     OtherWitness,
     /// Helper columns of zeros, and later answers to fit.
     ZeroHelper,
+    /// A false helper with the true sum, from which every later answer is computed.
+    FittedHelper,
     /// A table whose selectors are false, and whose gates have their true values.
     FalseSelectors,
     /// With [`Self::CancelDown`] on another worker, two wrong openings whose sum is right.
@@ -72,7 +74,7 @@ pub enum Behaviour {
     SitOnLots,
 }
 
-const NAMES: [(&str, Behaviour); 31] = [
+const NAMES: [(&str, Behaviour); 32] = [
     ("honest", Behaviour::Honest),
     ("lie:wires", Behaviour::Lie(Step::Wires)),
     ("lie:lanes", Behaviour::Lie(Step::Lanes)),
@@ -83,6 +85,7 @@ const NAMES: [(&str, Behaviour); 31] = [
     ("lie:open", Behaviour::Lie(Step::Open)),
     ("other-witness", Behaviour::OtherWitness),
     ("zero-helper", Behaviour::ZeroHelper),
+    ("fitted-helper", Behaviour::FittedHelper),
     ("false-selectors", Behaviour::FalseSelectors),
     ("cancel-up", Behaviour::CancelUp),
     ("cancel-down", Behaviour::CancelDown),

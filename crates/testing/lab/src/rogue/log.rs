@@ -55,7 +55,7 @@ pub struct Record {
     pub request: Digest,
     /// Of the query, which holds every challenge.
     pub challenges: Digest,
-    /// For a lie, the chunk's shard and basis.
+    /// For an answer, the chunk's shard and basis.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub keys: Vec<Digest>,
     /// Since the Unix epoch. Zero in memory, where a simulation must not see a clock.
@@ -128,7 +128,9 @@ impl Log {
             request: request.digest(),
             challenges: challenges(&request.query),
             keys: match event {
-                Event::Lie => [Shard, Basis].map(|kind| request.inputs.digest(kind)).into(),
+                Event::Lie | Event::Signed(_) => {
+                    [Shard, Basis].map(|kind| request.inputs.digest(kind)).into()
+                }
                 _ => Vec::new(),
             },
             at_ms: 0,

@@ -29,8 +29,8 @@ use crate::faults::Seat;
 pub use anchor::ACCOMPLICE;
 pub use behaviour::Behaviour;
 use lies::{
-    Forgery, cancelling, false_lot, false_refusal, false_selectors, garbage, malformed, one_value,
-    other_witness, stale, two_answers, zero_helper,
+    Forgery, cancelling, false_lot, false_refusal, false_selectors, fitted_helper, garbage,
+    malformed, one_value, other_witness, stale, two_answers, zero_helper,
 };
 pub use log::{Event, Log, Record, read_log, read_logs};
 pub use script::{Control, Script};
@@ -341,6 +341,7 @@ impl Rogue {
             Behaviour::CancelDown => first_opening().then(|| cancelling::forge(-1)),
             Behaviour::OtherWitness => Some(self.doubles.forge()),
             Behaviour::ZeroHelper => Some(zero_helper::forge()),
+            Behaviour::FittedHelper => Some(fitted_helper::forge()),
             Behaviour::FalseSelectors => (step == Step::Table).then(false_selectors::forge),
             Behaviour::FalseRefusal => Some(false_refusal::forge()),
             Behaviour::Stale => self.past.at(step).map(stale::forge),

@@ -25,7 +25,7 @@ pub struct Args {
 #[derive(clap::Args)]
 pub struct Conduct {
     /// One or more, separated by commas: honest, lie:STEP (wires, helper, rounds, table, fold, open),
-    /// other-witness, zero-helper, cancel-up, cancel-down, false-refusal, stale,
+    /// other-witness, zero-helper, fitted-helper, cancel-up, cancel-down, false-refusal, stale,
     /// two-answers, malformed, lie-then-silent, garbage, grab, spoiler, sleeper, wait:MS, far:MS,
     /// slow:FACTOR, just-late, staircase:INDEX/FLEET, understate, rejoin, anchor, mute, insist,
     /// false-lot, stale-lot, sit-on-lots.

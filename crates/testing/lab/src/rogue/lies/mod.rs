@@ -5,6 +5,7 @@ pub(super) mod cancelling;
 pub(super) mod false_lot;
 pub(super) mod false_refusal;
 pub(super) mod false_selectors;
+pub(super) mod fitted_helper;
 pub(super) mod garbage;
 pub(super) mod malformed;
 pub(super) mod one_value;
