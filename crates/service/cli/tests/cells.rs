@@ -288,7 +288,7 @@ async fn two_liars_of_one_attempt_are_convicted_and_unpaid_on_chunks_of_real_siz
     let folder = Scratch::new();
     let setup = OneMachine::new(binary, folder.path()).setup(GATES).unwrap();
     let mut plan = ClusterConfig::new(binary, folder.path(), setup, vec!["north".into()]);
-    plan.coordinator_flags = ["--spread", "--no-hedging"].map(String::from).into();
+    plan.coordinator_command.extend(["--spread", "--no-hedging"].map(String::from));
     let cluster = Cluster::start(plan).await.unwrap();
     let rogue = |lie| Role::Rogue(["--behaviour", lie].map(String::from).into());
     let roles = vec![rogue("lie:wires"), rogue("fitted-helper"), Role::Worker, Role::Worker];

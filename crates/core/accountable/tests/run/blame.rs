@@ -438,6 +438,10 @@ fn no_number_of_keys_makes_the_coordinator_compute_a_whole_proof() {
         let used = journal.lines(true).iter().filter(|it| it.part == Part::Used).count();
         let computed = bench.barriers() * CHUNKS as usize - used;
         assert!(computed <= keys as usize, "only the answer that convicts each key is its own");
+        // For each key it replays one chunk, and may test the sums of all, which takes no MSM.
+        let steps = bench.assignment.plan.barriers();
+        let each = CHUNKS * (steps[0].cost / 4) + steps.iter().map(|it| it.cost).sum();
+        assert!(bench.cost <= keys * each && bench.read.len() as u32 <= keys * (1 + CHUNKS));
     }
 }
 

@@ -88,6 +88,8 @@ fn each_attempt_that_false_openings_spoil_costs_a_key() {
             Some((worker, truth(&cut, chunk, &request.query).to_bytes().into()))
         });
         assert_eq!((end, bench.rewinds().len()), (Ok(()), bench.convicts.len()));
+        // Each failure settles one opening, until the last four are few enough to replay.
+        assert_eq!(bench.convicts.len(), cut.array().chunks() as usize - 3);
         assert_eq!(bench.rewinds().last(), Some(&last), "{:?}", bench.rewinds());
         assert!(!bench.convicts.contains(&address(HONEST)));
     }

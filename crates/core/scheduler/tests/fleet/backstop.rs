@@ -167,7 +167,7 @@ fn a_copy_that_is_lost_or_handed_back_frees_its_place() {
 #[test]
 fn a_worker_that_sat_for_an_allowance_is_drawn_again_only_if_nobody_else_is_idle() {
     let habits =
-        [Habit::Sits, Habit::Answers, Habit::Answers].into_iter().chain([Habit::SitsPolitely; 30]);
+        [Habit::Sits].into_iter().chain([Habit::SitsPolitely; 30]).chain([Habit::Answers; 2]);
     let mut rig = rigged(1, 0, habits);
     rig.finish();
     // Those who were asked last at a barrier did not hold the request for long.
