@@ -159,7 +159,11 @@ pub mod key {
     pub fn verdict_page(number: u64) -> String {
         format!("{VERDICT_PAGES}/{number:020}")
     }
-    /// How many of those there are.
+    /// The addresses that such a page bans.
+    pub fn convicts(page: u64) -> String {
+        format!("convicts/{page:020}")
+    }
+    /// How many pages there are.
     pub fn verdict_page_count() -> String {
         "verdict-page-count".into()
     }

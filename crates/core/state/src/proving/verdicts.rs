@@ -100,15 +100,15 @@ impl Proving {
     pub fn page_read(&mut self, page: u64, bytes: &[u8], is_given_up: bool) -> Vec<Convict> {
         let convicts = self.verdicts.page_read(page, bytes, is_given_up);
         self.convicts.extend(convicts.iter().copied().map(Convict::worker));
-        self.record_filter();
+        self.record_convicts();
         self.draft_again_for_a_page();
         convicts
     }
 
-    /// Commits the filter of convicts, if the stored one lacks any.
-    pub fn record_filter(&mut self) {
-        if self.verdicts.refresh_filter() {
-            self.emit(Event::Commit(vec![self.verdicts.count_record()]));
+    /// Commits a list of convicts for each page that has been read, and has none.
+    pub fn record_convicts(&mut self) {
+        for list in self.verdicts.take_new_lists() {
+            self.emit(Event::Commit(vec![list]));
         }
     }
 
@@ -128,8 +128,8 @@ impl Proving {
     /// deleted by the next leader.
     pub fn verdicts_archived(&mut self, page: u64) {
         let archived = self.verdicts.archived(page);
-        self.verdicts.refresh_filter();
-        let mut writes = vec![self.verdicts.count_record()];
+        let mut writes = self.verdicts.take_new_lists();
+        writes.push(self.verdicts.count_record());
         writes.extend(archived.into_iter().map(Write::Delete));
         self.events.extend(writes.chunks(MAX_WRITES).map(|writes| Event::Commit(writes.to_vec())));
     }

@@ -166,6 +166,8 @@ impl Records {
             }
             // Its key keeps its place in the feed, and its worker out.
             ["verdict", ..] => {}
+            // It is made again from its page.
+            ["convicts", _] => {}
             ["run" | "doubt" | "upload" | "proven" | "waited" | "time-left", _] => {}
             // Its trial then finds the bundle cut short.
             ["false-lot", _, _] => {}
@@ -245,6 +247,7 @@ impl Records {
                 }
             }
             ["verdict", ..] => self.proving.verdicts.add(key, value)?,
+            ["convicts", page] => self.proving.verdicts.add_list(page.parse()?, value)?,
             ["verdict-page-count"] => self.proving.verdicts.add_count(value)?,
             ["receipt", number] => {
                 self.proving.receipts.insert(number.parse()?, decode(value)?);

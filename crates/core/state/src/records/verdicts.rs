@@ -1,8 +1,8 @@
 //! The feed of verdicts as it is stored: the latest in the metadata store, and the rest in pages of
-//! the archive. A leader reads them all, since each is a ban.
+//! the archive.
 //!
-//! A leader may begin before it has read a page. So the record that counts the
-//! pages also has a Bloom filter of their convicts, which shows who is certainly not among them.
+//! A leader may begin before it has read a page, and a page may be lost. So the metadata store keeps
+//! a list of each page's convicts.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -21,28 +21,15 @@ pub const VERDICTS_A_PAGE: u64 = 512;
 /// A verdict's key and value.
 type Pair = (String, Vec<u8>);
 
-/// A Bloom filter of 2^16 bits. An address is a hash already, so its first bytes choose three bits.
-/// It mistakes 1% of honest workers for convicts at 5,000 verdicts, and 20% at 20,000.
+/// What earlier versions kept in place of the lists: a Bloom filter of 2^16 bits. An address is a
+/// hash already, so its first bytes choose three bits.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ConvictFilter(Vec<u8>);
 
 impl ConvictFilter {
-    fn new() -> Self {
-        Self(vec![0; (1 << 16) / 8])
-    }
-
-    /// Each as a byte's position and a mask.
-    fn bits(worker: Address) -> [(usize, u8); 3] {
-        let bits = [0, 1, 2].map(|at| u16::from_le_bytes(worker.0.as_chunks().0[at]));
-        bits.map(|bit| (usize::from(bit / 8), 1 << (bit % 8)))
-    }
-
-    fn add(&mut self, worker: Address) {
-        Self::bits(worker).into_iter().for_each(|(at, mask)| self.0[at] |= mask);
-    }
-
     fn may_have(&self, worker: Address) -> bool {
-        Self::bits(worker).into_iter().all(|(at, mask)| self.0[at] & mask != 0)
+        let bits = [0, 1, 2].map(|at| u16::from_le_bytes(worker.0.as_chunks().0[at]));
+        bits.into_iter().all(|bit| self.0[usize::from(bit / 8)] & 1 << (bit % 8) != 0)
     }
 }
 
@@ -50,7 +37,7 @@ impl ConvictFilter {
 #[derive(Serialize, Deserialize)]
 pub struct PageCount {
     pages: u64,
-    /// Of all those pages. Format 7 had none, and a restore that moves the count writes none.
+    /// Of all pages that have no list. Format 7 had none, and a restore that moves the count writes none.
     #[serde(deserialize_with = "none_at_the_end")]
     filter: Option<ConvictFilter>,
 }
@@ -75,6 +62,10 @@ pub struct Verdicts {
     /// Which those are.
     missing: BTreeSet<u64>,
     filter: Option<ConvictFilter>,
+    /// The pages whose convicts are listed.
+    listed: BTreeSet<u64>,
+    /// Lists that are yet to be committed.
+    new_lists: Vec<Write>,
     earlier_runs: OnceLock<BTreeSet<Id>>,
     /// Those of the metadata store. One that is lost is not among them, and so stays there.
     recent: BTreeMap<u64, Pair>,
@@ -96,6 +87,24 @@ impl Verdicts {
     pub fn add_count(&mut self, value: &[u8]) -> anyhow::Result<()> {
         PageCount { pages: self.pages, filter: self.filter } = decode(value)?;
         Ok(())
+    }
+
+    /// Takes the list of a page's convicts.
+    pub fn add_list(&mut self, page: u64, value: &[u8]) -> anyhow::Result<()> {
+        self.convicts.extend(decode::<Vec<Address>>(value)?.into_iter().map(Convict));
+        self.listed.insert(page);
+        Ok(())
+    }
+
+    fn list(&mut self, page: u64, convicts: Vec<Address>) {
+        if self.listed.insert(page) {
+            self.new_lists.push(put(key::convicts(page), &convicts));
+        }
+    }
+
+    /// Those that the metadata store lacks. Each is given once.
+    pub fn take_new_lists(&mut self) -> Vec<Write> {
+        std::mem::take(&mut self.new_lists)
     }
 
     /// Takes one of the metadata store.
@@ -131,7 +140,11 @@ impl Verdicts {
         self.unread.remove(&page);
         self.missing.remove(&page);
         self.lost.retain(|_, holder| *holder != record);
-        if let Err(error) = self.add_page(bytes)
+        let added = self.add_page(bytes);
+        if added.is_ok() {
+            self.list(page, self.convicts[known..].iter().map(|it| it.worker()).collect());
+        }
+        if let Err(error) = added
             && !is_given_up
         {
             tracing::error!("cannot read the record {record}: {error}");
@@ -149,34 +162,17 @@ impl Verdicts {
         Some((from.max(numbers(page).start), verdict_page_blob(page)))
     }
 
-    /// The blob of a page that is unread or lost, unless no such page can ban this worker.
+    /// The blob of a page that is unread or lost, and has no list, unless no such page can ban this worker.
     pub fn unread_page_of(&self, worker: Address) -> Option<String> {
         let is_clear = self.filter.as_ref().is_some_and(|filter| !filter.may_have(worker));
-        self.unread
-            .first()
-            .or(self.missing.first())
-            .filter(|_| !is_clear)
-            .map(|&page| verdict_page_blob(page))
-    }
-
-    /// Brings the filter up to date, if that is possible. Returns whether it has changed.
-    pub fn refresh_filter(&mut self) -> bool {
-        let before = self.filter.clone();
-        if self.unread.is_empty() && self.missing.is_empty() && self.pages > 0 {
-            self.filter.get_or_insert_with(ConvictFilter::new);
-        }
-        if let Some(filter) = &mut self.filter {
-            self.convicts.iter().for_each(|convict| filter.add(convict.worker()));
-        }
-        self.filter != before
+        let unknown = self.unread.union(&self.missing).find(|page| !self.listed.contains(page));
+        unknown.filter(|_| !is_clear).map(|&page| verdict_page_blob(page))
     }
 
     /// The record that counts the pages.
     pub fn count_record(&self) -> Write {
-        put(
-            key::verdict_page_count(),
-            &PageCount { pages: self.pages, filter: self.filter.clone() },
-        )
+        let filter = self.filter.clone().filter(|_| (self.listed.len() as u64) < self.pages);
+        put(key::verdict_page_count(), &PageCount { pages: self.pages, filter })
     }
 
     /// Takes one record of the archive.
@@ -207,6 +203,48 @@ impl Verdicts {
     /// The page is in the archive. Returns the keys that the metadata store no longer needs.
     pub fn archived(&mut self, page: u64) -> Vec<String> {
         (self.pages, self.earlier_runs) = (page + 1, OnceLock::new());
-        self.recent.extract_if(numbers(page), |_, _| true).map(|(_, (key, _))| key).collect()
+        let archived = self.recent.extract_if(numbers(page), |_, _| true);
+        let keys = Vec::from_iter(archived.map(|(_, (key, _))| key));
+        self.list(page, keys.iter().filter_map(|it| Some(key::parse_verdict(it)?.1)).collect());
+        keys
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn worker(number: u64) -> Address {
+        Address(*shardproof_circuit::Digest::of(&number.to_le_bytes()).0.first_chunk().unwrap())
+    }
+
+    /// As the next leader finds them, once so many pages are archived.
+    fn after_archiving(pages: u64) -> Verdicts {
+        let mut verdicts = Verdicts::default();
+        for page in 0..pages {
+            for number in numbers(page) {
+                verdicts.add(&key::verdict(number, worker(number)), &encode(&())).unwrap();
+            }
+            verdicts.archived(page);
+        }
+        let writes = verdicts.take_new_lists().into_iter().chain([verdicts.count_record()]);
+        let pair = |it| if let Write::Put(key, value) = it { Some((key, value)) } else { None };
+        let records = crate::records::Records::parse(writes.filter_map(pair).collect());
+        let mut next = records.unwrap().proving.verdicts;
+        next.expect_pages();
+        next
+    }
+
+    #[test]
+    fn a_page_that_is_given_up_keeps_its_bans() {
+        let mut verdicts = after_archiving(1);
+        verdicts.page_read(0, &[], true);
+        assert!(verdicts.convicts.iter().map(|it| it.worker()).eq(numbers(0).map(worker)));
+    }
+
+    #[test]
+    fn forty_unread_pages_keep_no_honest_worker_out() {
+        let verdicts = after_archiving(40);
+        assert!(numbers(40).all(|honest| verdicts.unread_page_of(worker(honest)).is_none()));
     }
 }

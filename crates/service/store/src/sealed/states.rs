@@ -18,9 +18,10 @@ use crate::Error;
 const JOBS: &str = "job/";
 
 /// The kinds of record that a damaged store gets from earlier records if it lacks them.
-const KEPT: [&str; 7] = [
+const KEPT: [&str; 8] = [
     "banned/",
     "circuit/",
+    "convicts/",
     "floor/",
     "receipt-count",
     "revoked/",

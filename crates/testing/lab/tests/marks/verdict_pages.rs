@@ -6,6 +6,7 @@ use shardproof_circuit::Digest;
 use shardproof_coordinator::records::{VERDICTS_A_PAGE, key, put};
 use shardproof_protocol::api::ErrorCode::{Forbidden, Unavailable};
 use shardproof_protocol::{Id, JobName};
+use shardproof_store::Write;
 use tokio::time::sleep;
 
 use crate::bucket::Fate;
@@ -42,7 +43,7 @@ async fn a_page_that_is_slow_to_fail_stops_no_job_and_lifts_no_ban() {
         published(&leader, 0).await;
         eventually(async || leader.receipts(0, 1).await.unwrap().len() == 1).await;
         for convict in 0..VERDICTS_A_PAGE {
-            assert_eq!(knock(&leader, identity(convict).address()).await, Err(Unavailable));
+            assert_eq!(knock(&leader, identity(convict).address()).await, Err(Forbidden));
         }
         assert_eq!(knock(&leader, identity(VERDICTS_A_PAGE).address()).await, Err(Forbidden));
         assert_eq!(leader.verdicts(0, 1000).await.unwrap_err().code, Unavailable);
@@ -61,7 +62,7 @@ async fn a_page_that_is_slow_to_fail_stops_no_job_and_lifts_no_ban() {
 #[tokio::test(start_paused = true)]
 async fn a_page_of_format_7_keeps_everybody_out_until_one_leader_has_read_it() {
     let (site, honest) = (with_an_archived_page().await, identity(HONEST).address());
-    site.commit(vec![put(key::verdict_page_count(), &1u64)]).await;
+    site.commit(vec![put(key::verdict_page_count(), &1u64), Write::Delete(key::convicts(0))]).await;
     spoil_the_page(&site);
     site.lead(async |leader| assert_eq!(knock(&leader, honest).await, Err(Unavailable))).await;
     site.bucket.obey(|_| Fate::Served);
@@ -80,7 +81,7 @@ async fn a_page_that_is_lost_lifts_no_ban_and_is_read_when_it_comes_back() {
         blobs.put(&name, "damaged".into()).await.unwrap();
     }
     site.lead(async |leader| {
-        assert_eq!(knock(&leader, identity(0).address()).await, Err(Unavailable));
+        assert_eq!(knock(&leader, identity(0).address()).await, Err(Forbidden));
         assert_eq!(knock(&leader, identity(HONEST).address()).await, Ok(()));
         for (bytes, name) in &copies {
             blobs.put(name, bytes.clone()).await.unwrap();
