@@ -1,4 +1,7 @@
-//! All that commit 9e9e329 stored, in format 8, as `tests/stored/record` packed it.
+//! All that earlier versions stored, as `tests/stored/record` packed it.
+
+#[path = "../common/recovery.rs"]
+mod recovery;
 
 use std::fs;
 use std::path::Path;
@@ -10,9 +13,11 @@ use shardproof_lab::cluster::{Cluster, ClusterConfig, Role};
 
 use crate::common::Folder;
 use crate::rig::{in_repository, until};
+use recovery::LOSSES;
 
-fn unpacked() -> Folder {
-    let (folder, archive) = (Folder::new(), in_repository("tests/stored/format-8.tar.gz"));
+fn unpacked(format: u8) -> Folder {
+    let archive = in_repository(&format!("tests/stored/format-{format}.tar.gz"));
+    let folder = Folder::new();
     let tar = Command::new("tar").arg("xzof").arg(archive).current_dir(&folder.0).status();
     assert!(tar.unwrap().success());
     folder
@@ -158,7 +163,16 @@ const NEVER: &str = "--max-wait 3000000000";
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_stores_of_format_8_answer_as_they_did_and_their_jobs_go_on() {
-    let folder = unpacked();
+    stores_go_on(8).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn so_do_those_of_format_9() {
+    stores_go_on(9).await;
+}
+
+async fn stores_go_on(format: u8) {
+    let folder = unpacked(format);
     fs::rename(folder.path("stores"), folder.path("coordinator-0")).unwrap();
     let service = Reopened::start(folder).await;
     service.answers_as_it_did(false).await;
@@ -168,7 +182,16 @@ async fn the_stores_of_format_8_answer_as_they_did_and_their_jobs_go_on() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn so_does_a_restore_of_their_backup() {
-    let folder = unpacked();
+    backup_goes_on(8).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn and_of_one_in_format_9() {
+    backup_goes_on(9).await;
+}
+
+async fn backup_goes_on(format: u8) {
+    let folder = unpacked(format);
     folder.run(0, "restore --replace --from backup --dir coordinator-0");
     let service = Reopened::start(folder).await;
     service.answers_as_it_did(true).await;
@@ -177,7 +200,10 @@ async fn so_does_a_restore_of_their_backup() {
 
 #[test]
 fn its_keys_proof_evidence_and_notes_of_pay_are_still_good() {
-    let folder = unpacked();
+    [8, 9].map(unpacked).into_iter().for_each(files_are_good);
+}
+
+fn files_are_good(folder: Folder) {
     folder.run(0, "verify --key keys/verifying.key --proof proof --public public");
     let input = "--calculator hash_js/hash.wasm --input 0.json --cache cache";
     folder.run(0, &format!("prove --keys keys {input} --proof again --public public"));
@@ -187,4 +213,25 @@ fn its_keys_proof_evidence_and_notes_of_pay_are_still_good() {
     assert_eq!(folder.run(0, "evidence verify evidence")["worker"], liar["address"]);
     let earnings = folder.run(0, &format!("earnings --dir worker --signer {}", signer(&folder)));
     assert!(includes(&earnings, &read_json(&folder, "earnings.json")), "{earnings}");
+}
+
+/// These stores have two cells, and every kind of data.
+async fn all_goes_on_after_the_loss_of(loss: &str) {
+    let folder = unpacked(9);
+    fs::rename(folder.path("stores"), folder.path("coordinator-0")).unwrap();
+    let service = Reopened::start(folder).await;
+    let coordinator = &service.cluster.coordinators[0];
+    recovery::lose_and_restore(coordinator, loss).await;
+    service.answers_as_it_did(loss != LOSSES[0]).await;
+    service.carries_on().await;
+    recovery::back_up(coordinator, &service.folder.path("next"));
+    let records = fs::read(service.folder.path("next/records")).unwrap();
+    assert!(String::from_utf8_lossy(&records).contains("revoked/"));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_manual_recovers_every_kind_of_data_from_each_kind_of_loss() {
+    for loss in LOSSES {
+        all_goes_on_after_the_loss_of(loss).await;
+    }
 }
