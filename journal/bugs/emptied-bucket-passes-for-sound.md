@@ -12,7 +12,14 @@
 
 **Tests.** `a_bucket_that_is_emptied_under_a_term_…`, in the store's `sealed/marks.rs`.
 
-## Still open
+## A delete that spares the latest marks
 
-A tool that lists and then deletes spares the marks that were written in between, so the leader goes on. Each lost blob is reported when it is read, and `backup` and `restore --from` find them all.
-A blob that is written once and never tidied, and that each term looks for, would show it. That has not been tried.
+A second independent test listed the bucket and then deleted what it had listed, as `s3 rm --recursive` does. That spares the marks written in between, so the leader went on.
+
+A coordinator's term now writes two blobs in `anchors/`, and notes that in the record of terms. If a listing shows neither, a term does not begin, a running one ends, `doctor` fails, and `restore` checks every blob. There are two, since one lost blob is only damage. No alarm is left, so a bucket that is copied back serves again by itself.
+
+We first thought of one blob among the marks, which each listing would show at no cost. But an operator takes the last name in that folder for the latest mark.
+
+**Cost.** A HEAD every five seconds, and a HEAD and a LIST for each term.
+
+**Tests.** `nor_does_one_that_is_emptied_of_all_but_its_latest_marks`, and `a_bucket_that_is_listed_and_then_deleted_is_refused` on real processes.

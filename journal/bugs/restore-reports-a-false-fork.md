@@ -12,4 +12,4 @@ A restore on two stores that agree still tells of one. It is run after both were
 
 **Tests.** `api/restoring.rs`: `an_older_metadata_file_catches_up_from_the_marks` and the two after it. `api/both_stores.rs`: `even_after_a_restore_from_an_old_bucket_alone`. `store/tests/sealed/`: `a_restore_from_the_marks_is_lossless_only_…`.
 
-**Cost.** After a restore from an old copy of the bucket alone, a follower that sends no token back is told only once some witness returns, or if the operator gave `--accept-loss`.
+**Cost.** After a restore from an old copy of the bucket alone, a follower that sends no token back is told only once some witness returns, or if the operator gave `--accept-loss`. [That has since been narrowed](old-bucket-passes-for-lossless.md).

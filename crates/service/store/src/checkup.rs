@@ -99,12 +99,10 @@ async fn privacy(blobs: &Blobs, http: &reqwest::Client, key: &str) -> Result<Str
     Ok(format!("a request with no signature gets {status}"))
 }
 
-/// The faults of a stock Garage are too rare to be provoked, so it is known by its words.
 async fn known_faults(blobs: &Blobs, http: &reqwest::Client, key: &str) -> Result<String, Error> {
     let url = signed(blobs.presign_get(key, URL_LIFE).await)?;
     let words = unsigned(http, &url).await?.text().await.map_err(failed)?;
-    let why = "this is a stock Garage, which can lose blobs; build it with deploy/garage.patch";
-    require(!words.contains("Garage") || words.contains("patched for Shardproof"), why)?;
+    blobs.refuse_stock_garage().await?;
     for _ in 0..=crate::blobs::URL_USES {
         let reply = send(http.get(&url)).await?;
         if !reply.status().is_success() || reply.content_length() == Some(0) {

@@ -1,5 +1,7 @@
 //! Both stores are put back together, so that they agree. Only a witness knows better.
 
+mod observers;
+
 use std::fs;
 use std::path::Path;
 use std::process::Command;

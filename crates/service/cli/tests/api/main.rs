@@ -21,6 +21,7 @@ mod exhaustion;
 mod floods;
 mod following;
 mod full_stores;
+mod garage;
 #[path = "../../../../frontends/calculator/tests/imitation/mod.rs"]
 mod imitation;
 mod inputs;

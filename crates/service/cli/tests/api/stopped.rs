@@ -27,6 +27,11 @@ impl Service {
 
     pub async fn stop(&self) -> Stopped<'_> {
         self.cluster.coordinators.iter().for_each(|coordinator| coordinator.process.kill());
+        self.seize().await
+    }
+
+    /// For coordinators that are dead or frozen already.
+    pub async fn seize(&self) -> Stopped<'_> {
         let (metadata, blobs) = self.stores().open().await.unwrap();
         Stopped { service: self, term: metadata.lead("").await.unwrap(), blobs }
     }

@@ -1,7 +1,7 @@
 //! Hearing those who may remember more of the past than the stores do.
 //!
 //! After a cold start both stores may have been put back. So the leader shows nothing until the
-//! workers that it knows have reported, and the other coordinators have had time to look at the
+//! workers that it knows have reported, and the other coordinators have looked at the
 //! bucket. A witness that comes later still stops it.
 
 use std::{collections::BTreeSet, time::Duration};
@@ -34,20 +34,21 @@ impl Leader {
         Ok(())
     }
 
-    /// Nothing is shown from this call until the future has ended well.
-    pub(crate) fn hold_hearing<'a>(
+    /// Nothing is shown from this call until the future has ended well. A term that is not cold
+    /// awaits nobody. `standbys` ends once the other coordinators, if there can be any, have spoken.
+    pub(crate) fn hold_hearing<'a, F: Future<Output = std::result::Result<(), Error>>>(
         &self,
         term: &'a Sealed,
-        workers: BTreeSet<Address>,
-        has_standbys: bool,
-    ) -> impl Future<Output = std::result::Result<(), Error>> + use<'a> {
-        let awaited = self.awaited.clone();
-        awaited.send_replace(term.is_cold().then_some(workers));
+        workers: Awaited,
+        standbys: Option<F>,
+    ) -> impl Future<Output = std::result::Result<(), Error>> + use<'a, F> {
+        let (awaited, standbys) = (self.awaited.clone(), standbys.filter(|_| workers.is_some()));
+        awaited.send_replace(workers);
         async move {
             let mut left = awaited.subscribe();
             let have_reported = |left: &Awaited| left.as_ref().is_none_or(BTreeSet::is_empty);
-            if term.is_cold() && has_standbys {
-                sleep(HEARING).await;
+            if let Some(standbys) = standbys {
+                futures::join!(standbys, sleep(HEARING)).0?;
                 // Another coordinator speaks by leaving an alarm in the bucket.
                 term.check_owner().await?;
             } else {

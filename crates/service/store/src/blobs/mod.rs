@@ -18,6 +18,7 @@ mod rations;
 mod reading;
 mod s3;
 mod spare;
+mod stock_garage;
 mod suspicions;
 mod usage;
 

@@ -95,7 +95,7 @@ impl Blobs {
     /// So much `room` must be left beside it, or tenants would fill the bucket at once.
     async fn make(&self, reserve: &str, bytes: u64, room: u64) -> Result<(), Error> {
         // Garage keeps the blocks of a failed write for a while. The small reserve can share those.
-        self.beside_a_trial(room, self.write(reserve, filler(WHOLE, bytes))).await
+        self.beside_a_trial(room, self.write(reserve, self.filler(WHOLE, bytes))).await
     }
 
     /// Takes `bytes` of the bucket until `work` is done.
@@ -107,7 +107,7 @@ impl Blobs {
         let done = async {
             for start in (0..bytes).step_by(SMALL_BYTES as usize) {
                 let piece = format!("{TRIAL}/{start}-of-{bytes}");
-                self.write(&piece, filler(&piece, SMALL_BYTES.min(bytes - start))).await?;
+                self.write(&piece, self.filler(&piece, SMALL_BYTES.min(bytes - start))).await?;
             }
             work.await
         }
@@ -115,6 +115,14 @@ impl Blobs {
         // The next `keep_reserve` deletes what is left.
         drop(self.delete_prefix(TRIAL).await);
         done
+    }
+
+    /// Bytes that a store can neither compress nor share with other blobs, even another cell's.
+    fn filler(&self, name: &str, length: u64) -> Bytes {
+        let name = [self.s3().map_or("", |s3| &s3.prefix), name].concat();
+        let mut bytes = vec![0; length as usize];
+        blake3::Hasher::new().update(name.as_bytes()).finalize_xof().fill(&mut bytes);
+        bytes.into()
     }
 
     async fn give_up_reserve(&self) -> Result<(), Error> {
@@ -182,11 +190,4 @@ impl Blobs {
 
 fn is_reserve(blob: &str) -> bool {
     [WHOLE, SMALL].contains(&blob)
-}
-
-/// Bytes that a store can neither compress nor share with other blobs.
-fn filler(name: &str, length: u64) -> Bytes {
-    let mut bytes = vec![0; length as usize];
-    blake3::Hasher::new().update(name.as_bytes()).finalize_xof().fill(&mut bytes);
-    bytes.into()
 }

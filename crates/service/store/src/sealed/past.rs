@@ -4,6 +4,7 @@
 //! lost. But each term has a nonce of its own. So a record keeps the last mark of each term, and a
 //! mark is in the past if its term is there and did not end before it.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
@@ -11,12 +12,16 @@ use serde::{Deserialize, Serialize};
 use super::Pairs;
 use super::marks::Mark;
 use super::seen::Place;
+use crate::Write;
 
 /// The record. It is in every mark, and no user of a term sees it.
 pub(super) const TERMS: &str = "terms";
 /// The record that every restore changes, in format 6 too.
 pub(super) const HISTORY: &str = "history";
-const TERMS_KEPT: usize = 256;
+/// Earlier terms move to records with this prefix, so that a new term rewrites only a few.
+const PAGES: &str = "terms/";
+const TERMS_A_PAGE: usize = 256;
+const HISTORIES_KEPT: usize = 256;
 /// The origin of restored stores that have taken the place of all others of their deployment.
 pub(super) const SUCCESSOR: u128 = u128::MAX;
 
@@ -27,15 +32,42 @@ pub(super) struct Past {
     /// The nonce of the latest restore onto other stores, such as a rehearsal's, or [`SUCCESSOR`].
     pub(super) origin: u128,
     pub(super) stay: Stay,
-    /// Marks with a lower number are too old to compare.
+    /// An earlier version has forgotten the terms of marks with a lower number.
     horizon: u64,
     ends: Vec<Mark>,
     /// For each restore, the history that it went on from, and the number of that one's last mark.
     pub(super) histories: Vec<(u128, u64)>,
-    /// The origin that these very stores had, until a lossless restore made them the [`SUCCESSOR`].
-    /// If there is one it follows the other fields, where an earlier version overlooks it.
     #[serde(skip)]
+    pub(super) later: Later,
+    /// The last number of each term in the [`PAGES`], by the low bits of its nonce.
+    #[serde(skip)]
+    paged: BTreeMap<u32, u64>,
+}
+
+/// What follows the other fields of a [`Past`], where an earlier version overlooks it.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct Later {
+    /// The key of [tokens](super::witnesses), or zeros. It outlasts a change of the receipt key.
+    pub(super) token_key: [u8; 32],
+    /// The origin that these very stores had, until a lossless restore made them the [`SUCCESSOR`].
     pub(super) former_origin: Option<u128>,
+    /// Whether the bucket has been given its [anchors](super::anchor).
+    pub(super) is_anchored: bool,
+    /// That of the latest term. A new metadata store would count from the start.
+    pub(super) epoch: u64,
+}
+
+impl Later {
+    /// Earlier versions wrote nothing, or the former origin alone.
+    fn parse(bytes: &[u8]) -> Self {
+        let former_origin = bytes.try_into().ok().map(u128::from_le_bytes);
+        postcard::from_bytes(bytes).unwrap_or(Self { former_origin, ..Self::default() })
+    }
+}
+
+/// Whether the record with this key is part of the past.
+pub(super) fn has_record(key: &str) -> bool {
+    key == TERMS || key.starts_with(PAGES)
 }
 
 /// Where the stores are, and when they were on their way there. Times are microseconds since 1970.
@@ -64,20 +96,34 @@ impl Past {
             || Self { origin: history_of(records), horizon: marks[0].number, ..Self::default() };
         let read = records.get(TERMS).and_then(|bytes| {
             let (past, rest) = postcard::take_from_bytes(bytes).ok()?;
-            Some(Self { former_origin: rest.try_into().ok().map(u128::from_le_bytes), ..past })
+            Some(Self { later: Later::parse(rest), ..past })
         });
         let mut past = read.unwrap_or_else(unknown);
+        for (_, page) in records.range(PAGES.to_owned()..).take_while(|(key, _)| has_record(key)) {
+            let ends: Vec<(u32, u64)> = postcard::from_bytes(page).unwrap_or_default();
+            for (nonce, number) in ends {
+                let end = past.paged.entry(nonce).or_default();
+                *end = number.max(*end);
+            }
+        }
         marks.iter().for_each(|&mark| past.add(mark));
         past
     }
 
+    /// Takes the oldest terms out of [`TERMS`] if it has too many, and returns their new record.
+    pub(super) fn turn_page(&mut self) -> Option<Write> {
+        if self.ends.len() < 2 * TERMS_A_PAGE {
+            return None;
+        }
+        let key = format!("{PAGES}{:020}", self.ends[0].number);
+        let ends = self.ends.drain(..TERMS_A_PAGE).map(|end| (end.nonce as u32, end.number));
+        let page = postcard::to_extend(&Vec::from_iter(ends), Vec::new());
+        Some(Write::Put(key, page.expect("it is plain data")))
+    }
+
     pub(super) fn into_bytes(mut self) -> Vec<u8> {
-        let forgotten = self.ends.drain(..self.ends.len().saturating_sub(TERMS_KEPT));
-        self.horizon = forgotten.map(|end| end.number + 1).fold(self.horizon, u64::max);
-        self.histories.drain(..self.histories.len().saturating_sub(TERMS_KEPT));
-        let mut bytes = postcard::to_extend(&self, Vec::new()).expect("it is plain data");
-        bytes.extend(self.former_origin.into_iter().flat_map(u128::to_le_bytes));
-        bytes
+        self.histories.drain(..self.histories.len().saturating_sub(HISTORIES_KEPT));
+        postcard::to_extend(&(&self, &self.later), Vec::new()).expect("it is plain data")
     }
 
     pub(super) fn add(&mut self, mark: Mark) {
@@ -89,6 +135,7 @@ impl Past {
 
     pub(super) fn has(&self, mark: Mark) -> bool {
         self.ends.iter().any(|end| end.nonce == mark.nonce && mark.number <= end.number)
+            || self.paged.get(&(mark.nonce as u32)).is_some_and(|&end| mark.number <= end)
     }
 
     pub(super) fn is_too_old(&self, mark: Mark) -> bool {
@@ -117,7 +164,7 @@ impl Past {
 
     /// Those whose marks these stores must have, at any address.
     pub(super) fn origins(&self) -> [u128; 3] {
-        [self.origin, self.former_origin.unwrap_or(self.origin), SUCCESSOR]
+        [self.origin, self.later.former_origin.unwrap_or(self.origin), SUCCESSOR]
     }
 
     /// Whether a mark of another origin may be of the service that took the place of these stores.

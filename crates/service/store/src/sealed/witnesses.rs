@@ -6,7 +6,8 @@
 //! token that is made up, or of a rehearsal.
 //!
 //! A second part names the deployment and the time. It shows that a deployment which was founded
-//! later with the same secret may have taken the place of lost stores.
+//! later with the same secret may have taken the place of lost stores. It also stands for the
+//! bucket's address. If that is the same too, it has.
 
 use super::marks::Mark;
 use super::{Deployment, Sealed, Worth, is_visible};
@@ -18,6 +19,8 @@ const BEHIND: &str = "a worker or a client has seen later marks than the stores 
 
 /// The digits of a token's first part, which is all that an earlier version handed out.
 const FIRST_PART: usize = 96;
+/// Where the digits of the address begin. Earlier versions have the MAC there.
+const PLACE: usize = FIRST_PART + 48;
 
 impl Sealed {
     /// Whether the service may have been down just before this term, for all that this process knows.
@@ -26,11 +29,28 @@ impl Sealed {
         self.is_cold
     }
 
+    /// Whether this process has seen no leader before this term. It then knows only what its own
+    /// disk says, which may have been put back with the stores.
+    pub fn is_first_seen(&self) -> bool {
+        self.is_first_seen
+    }
+
     /// For the latest mark. All coordinators must have the same `secret`.
     pub fn token(&self, secret: &[u8; 32]) -> String {
-        let mark = self.progress().confirmed;
-        let first = self.token_of(&self.digits_of(self.past.origin, secret), mark, secret);
-        dated(&first, self.deployment(), self.seen.time_of_latest(self.deployment()), secret)
+        let (mark, [kept, present]) = (self.progress().confirmed, self.keys(secret));
+        let first = self.token_of(&self.digits_of(self.past.origin, &kept), mark, &kept);
+        let time = self.seen.time_of_latest(self.deployment());
+        dated(&first, self.deployment(), time, &self.digits_of_place(&present), &present)
+    }
+
+    /// The key that the stores keep, and that of the present secret. Other stores know only the latter.
+    fn keys(&self, secret: &[u8; 32]) -> [[u8; 32]; 2] {
+        let (kept, present) = (self.past.later.token_key, key_of(secret));
+        [if kept == [0; 32] { present } else { kept }, present]
+    }
+
+    fn digits_of_place(&self, key: &[u8; 32]) -> String {
+        mac(Deployment::default(), &self.seen.place().unwrap_or_default(), key)[..16].into()
     }
 
     /// Fails if the token shows that the stores have lost some of their past. No term leads on them
@@ -42,12 +62,17 @@ impl Sealed {
         };
         let Some(mark) = parse().filter(|&mark| !self.past.explains(mark)) else { return Ok(()) };
         let (origin, first) = (token.get(..16).unwrap_or_default(), token.get(..FIRST_PART));
-        let counts = self.past.origins().iter().any(|&it| origin == self.digits_of(it, secret))
-            || self.past.was_away_at(mark);
-        let is_ours = first.is_some_and(|it| are_equal(it, &self.token_of(origin, mark, secret)));
-        let is_former = self.is_of_a_former_deployment(token, secret) == Some(true);
-        // That deployment may live on beside ours. So it counts only while a stop would hurt nobody.
-        if !(counts && is_ours || is_former && self.is_unused().await) {
+        let is_ours = |key: &[u8; 32]| {
+            let counts = self.past.origins().iter().any(|&it| origin == self.digits_of(it, key))
+                || self.past.was_away_at(mark);
+            counts && first.is_some_and(|it| are_equal(it, &self.token_of(origin, mark, key)))
+        };
+        let keys @ [_, present] = self.keys(secret);
+        let is_former = self.is_of_a_former_deployment(token, &present) == Some(true);
+        // At another address that deployment may live on beside ours. So there it counts only while
+        // a stop would hurt nobody.
+        let was_here = || token.get(PLACE..PLACE + 16) == Some(&self.digits_of_place(&present));
+        if !(keys.iter().any(is_ours) || is_former && (was_here() || self.is_unused().await)) {
             return Ok(());
         }
         // It is no news if it is our successor's, or a rival's.
@@ -72,38 +97,42 @@ impl Sealed {
     }
 
     /// Whether the token is of a deployment from before ours was founded, if it names any.
-    fn is_of_a_former_deployment(&self, token: &str, secret: &[u8; 32]) -> Option<bool> {
+    fn is_of_a_former_deployment(&self, token: &str, key: &[u8; 32]) -> Option<bool> {
         let (first, second) = token.split_at_checked(FIRST_PART)?;
         let of = Deployment(u128::from_str_radix(second.get(..32)?, 16).ok()?.to_be_bytes());
         let time = u64::from_str_radix(second.get(32..48)?, 16).ok()?;
         let is_earlier = of != self.deployment() && (1..self.past.stay.founded).contains(&time);
-        Some(is_earlier && are_equal(token, &dated(first, of, time, secret)))
+        let place = token.get(PLACE..token.len() - 32)?;
+        Some(is_earlier && are_equal(token, &dated(first, of, time, place, key)))
     }
 
     /// 16 digits that tell its origin, and then the number, the nonce and the MAC. So of two tokens
     /// that begin alike, the greater is the later.
-    fn token_of(&self, origin: &str, Mark { number, nonce }: Mark, secret: &[u8; 32]) -> String {
+    fn token_of(&self, origin: &str, Mark { number, nonce }: Mark, key: &[u8; 32]) -> String {
         let body = format!("{origin}{number:016x}{nonce:032x}");
-        format!("{body}{}", &mac(self.deployment(), body.as_bytes(), secret)[..32])
+        format!("{body}{}", &mac(self.deployment(), body.as_bytes(), key)[..32])
     }
 
-    fn digits_of(&self, origin: u128, secret: &[u8; 32]) -> String {
-        mac(self.deployment(), &origin.to_le_bytes(), secret)[..16].into()
+    fn digits_of(&self, origin: u128, key: &[u8; 32]) -> String {
+        mac(self.deployment(), &origin.to_le_bytes(), key)[..16].into()
     }
 }
 
-/// A whole token: the first part, the deployment, the time of the mark, and a MAC of them all.
-fn dated(first: &str, of: Deployment, time: u64, secret: &[u8; 32]) -> String {
-    let body = format!("{first}{of}{time:016x}");
-    format!("{body}{}", &mac(of, body.as_bytes(), secret)[..32])
+/// A whole token: the first part, the deployment, the mark's time and place, and a MAC of them all.
+fn dated(first: &str, of: Deployment, time: u64, place: &str, key: &[u8; 32]) -> String {
+    let body = format!("{first}{of}{time:016x}{place}");
+    format!("{body}{}", &mac(of, body.as_bytes(), key)[..32])
 }
 
-fn mac(of: Deployment, bytes: &[u8], secret: &[u8; 32]) -> String {
-    let key = blake3::derive_key("shardproof token of a mark", secret);
-    blake3::keyed_hash(&key, &[&of.0, bytes].concat()).to_string()
+fn mac(of: Deployment, bytes: &[u8], key: &[u8; 32]) -> String {
+    blake3::keyed_hash(key, &[&of.0, bytes].concat()).to_string()
 }
 
 /// Hashes are compared in constant time.
 fn are_equal(shown: &str, sound: &str) -> bool {
     blake3::hash(shown.as_bytes()) == blake3::hash(sound.as_bytes())
+}
+
+pub(super) fn key_of(secret: &[u8; 32]) -> [u8; 32] {
+    blake3::derive_key("shardproof token of a mark", secret)
 }

@@ -109,7 +109,8 @@ async fn no_worker_of_one_service_stops_a_second_that_is_in_use_with_the_same_ke
     assert!(!a_late_token_stops_a_newer_deployment().await);
 }
 
-/// The founder kept `--found`, and lost its own disk with both stores. Its inputs are those of the test before.
+/// The founder kept `--found`, lost its own disk with both stores, and has a bucket at a new address.
+/// Its inputs are those of the test before.
 #[tokio::test]
 #[should_panic(expected = "known issue")]
 async fn a_late_witness_stops_a_service_that_was_founded_again() {
@@ -157,4 +158,20 @@ async fn a_deployment_with_no_record_yet_outlives_its_marks_but_takes_no_other_b
     first.blobs.delete_prefix("deployment").await.unwrap();
     second.open().await.unwrap();
     assert!(matches!(first.open().await, Err(Error::Refused(_))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fresh_start_by_a_restore_is_no_rehearsal() {
+    let stores = Stores::new().await;
+    stores.restore_at("here", Restoring::accept_loss).await;
+    assert!(!stores.open().await.unwrap().0.may_be_rehearsal());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_that_has_lost_its_term_writes_no_fence() {
+    let stores = Stores::new().await;
+    let mut restoring = stores.look().await.unwrap();
+    stores.raw.resign().await;
+    assert!(restoring.fence(<_>::default()).await.is_err());
+    assert_eq!(stores.blobs.list("").await.unwrap(), [""; 0]);
 }

@@ -94,15 +94,22 @@ async fn a_bucket_that_is_emptied_under_a_term_does_not_pass_for_a_sound_one() {
 
 /// As `s3 rm --recursive` does, it deletes what it has listed, and so spares the marks written since.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue")]
 async fn nor_does_one_that_is_emptied_of_all_but_its_latest_marks() {
     let stores = Stores::new().await;
     stores.commit(vec![put("circuit/0", "key")]).await;
     stores.blobs.put("keys/key", "key".into()).await.unwrap();
+    stores.open_with(stores.newcomer("here")).await.unwrap();
+    // The loss of one blob is only damage.
+    for anchor in stores.blobs.list("anchors").await.unwrap() {
+        stores.blobs.delete(&anchor).await.unwrap();
+        stores.open_with(stores.newcomer("here")).await.unwrap();
+    }
     let listed = stores.blobs.list("").await.unwrap();
     let term = stores.open().await.unwrap().0;
     for name in listed {
         stores.blobs.delete(&name).await.unwrap();
     }
-    assert!(term.mark().await.is_err(), "known issue: the leader goes on");
+    let end = tokio::time::timeout(std::time::Duration::from_secs(10), term.keep_marking()).await;
+    assert!(matches!(end, Ok(Error::Refused(_))), "the leader goes on");
+    assert!(matches!(stores.open().await, Err(Error::Refused(_))), "the next one does");
 }

@@ -70,7 +70,7 @@ impl Term for Dying {
     }
 
     async fn commit(&self, writes: Vec<Write>) -> Result<(), Error> {
-        if self.1.fetch_sub(1, Relaxed) > 0 {
+        if writes.is_empty() || self.1.fetch_sub(1, Relaxed) > 0 {
             self.0.commit(writes).await
         } else {
             Err(Error::Deposed)

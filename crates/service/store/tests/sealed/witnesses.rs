@@ -179,10 +179,10 @@ async fn a_start_on_the_empty_stores_of_a_move_raises_no_alarm_after_a_rehearsal
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue")]
 async fn a_witness_is_heard_after_any_number_of_terms() {
     let stores = Stores { blobs: shardproof_store::Blobs::in_memory(), ..Stores::new().await };
     stores.commit(vec![put("job/0", "live")]).await;
+    let honest = stores.open().await.unwrap().0.token(&SECRET);
     let (records, marks) =
         (stores.raw.scan("").await.unwrap(), stores.blobs.list("").await.unwrap());
     let token = stores.open().await.unwrap().0.token(&SECRET);
@@ -190,9 +190,11 @@ async fn a_witness_is_heard_after_any_number_of_terms() {
     for later in stores.blobs.list("").await.unwrap().iter().filter(|it| !marks.contains(it)) {
         stores.blobs.delete(later).await.unwrap();
     }
-    for _ in 0..260 {
+    for _ in 0..520 {
         stores.open().await.unwrap();
     }
-    let heard = stores.open().await.unwrap().0.hear(&token, &SECRET).await;
-    assert!(heard.is_err(), "known issue: the rollback goes unnoticed");
+    let (term, records) = stores.open().await.unwrap();
+    assert_eq!(Vec::from_iter(records.keys()), ["job/0"]);
+    term.hear(&honest, &SECRET).await.unwrap();
+    assert!(term.hear(&token, &SECRET).await.is_err(), "the rollback goes unnoticed");
 }

@@ -3,6 +3,7 @@
 mod backup;
 mod feeds;
 mod losses;
+mod moving;
 mod outages;
 mod partition;
 mod spans;

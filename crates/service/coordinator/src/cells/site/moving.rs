@@ -1,6 +1,6 @@
 //! A cell that is restored onto other stores moves there, while the other cells go on serving.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use anyhow::ensure;
@@ -13,12 +13,12 @@ use crate::opening::worth;
 
 const LOOK_EVERY: Duration = Duration::from_secs(2);
 
-/// The metadata store that a cell has now.
-pub(super) struct Moving(watch::Sender<Arc<dyn Metadata>>);
+/// The metadata store that a cell has now, and this coordinator's latest term.
+pub(super) struct Moving(watch::Sender<Arc<dyn Metadata>>, watch::Sender<Option<Weak<dyn Term>>>);
 
 impl Moving {
     pub(super) fn new(first: Arc<dyn Metadata>) -> Arc<Self> {
-        Arc::new(Self(watch::Sender::new(first)))
+        Arc::new(Self(watch::Sender::new(first), watch::Sender::new(None)))
     }
 
     /// Moves both of the cell's stores whenever `service` names others on which it could lead, and
@@ -43,13 +43,19 @@ impl Moving {
                     "they are not of {listed}; restore them, or start this coordinator again"
                 );
                 Sealed::peek(&*metadata, &bucket, worth, &seen).await?;
-                ensure!(!matches!(self.now().leader().await, Ok(Some(_))), "it has a leader");
+                // Another's term in a metadata store that goes with the new bucket is on that bucket.
+                let is_led = match !named.etcd.is_empty() && named.etcd == present.etcd {
+                    true => self.1.borrow().as_ref().is_some_and(|term| term.strong_count() > 0),
+                    false => matches!(self.now().leader().await, Ok(Some(_))),
+                };
+                ensure!(!is_led, "it has a leader");
                 Ok((metadata, bucket))
             };
             match opened.await {
                 Ok((metadata, bucket)) => {
                     tracing::info!(cell = named.cell, "the cell has moved to its new stores");
                     blobs.move_to(bucket);
+                    seen.move_to(&named.bucket_address());
                     self.0.send_replace(metadata);
                     present = named;
                 }
@@ -71,7 +77,9 @@ impl Metadata for Moving {
     async fn lead(&self, advertise: &str) -> Result<Arc<dyn Term>, Error> {
         let (mut moves, store) = (self.0.subscribe(), self.now());
         tokio::select! {
-            term = store.lead(advertise) => term,
+            term = store.lead(advertise) => {
+                term.inspect(|term| _ = self.1.send_replace(Some(Arc::downgrade(term))))
+            }
             _ = moves.changed() => Err(Error::Unavailable("the cell has moved".into())),
         }
     }
@@ -82,6 +90,10 @@ impl Metadata for Moving {
 
     async fn peek(&self) -> Result<Option<Vec<(String, Vec<u8>)>>, Error> {
         self.now().peek().await
+    }
+
+    async fn reaches(&self, advertise: &str) -> bool {
+        self.now().reaches(advertise).await
     }
 
     fn has_standbys(&self) -> bool {

@@ -1,0 +1,219 @@
+//! Whoever has seen the service, or its newer state, is enough. All options are the defaults.
+
+use std::fs;
+use std::time::Duration;
+
+use shardproof_client::Client;
+use shardproof_lab::cluster::credentials::RECEIPT_KEY;
+use shardproof_protocol::MARK_HEADER;
+use tokio::time::{sleep, timeout};
+
+use super::{BEHIND, Both, one_says, publish, put_back, put_the_disk_back, save};
+use crate::lone::{log, readiness, run_on, says};
+use crate::restoring::restore;
+use crate::service::{SMALL, Service, Shape, eventually};
+use crate::stopped::Contents;
+
+const PAIR: Shape = Shape { coordinators: 2, ..SMALL };
+
+fn kill_workers(service: &Service) {
+    service.cluster.fleet.workers().iter().for_each(|worker| worker.process.kill());
+}
+
+fn lose_disk(service: &Service, coordinator: usize) {
+    fs::remove_dir_all(service.folder.path(&format!("cluster/coordinator-{coordinator}"))).unwrap();
+}
+
+fn start_with_found(service: &Service, coordinator: usize) {
+    let process = &service.cluster.coordinators[coordinator].process;
+    process.restart_once_with(|launch| launch.args(["--found"])).unwrap();
+}
+
+fn newcomer(service: &Service) -> Client {
+    Client::new(service.cluster.tenant("alice").unwrap()).unwrap()
+}
+
+async fn token(service: &Service) -> String {
+    service.get("alice", "/v1/batches").await.headers[MARK_HEADER].to_str().unwrap().to_owned()
+}
+
+async fn show(service: &Service, token: &str) -> u16 {
+    let call = reqwest::Client::new().get(format!("{}/v1/batches", service.cluster.urls()[0]));
+    let call = call.bearer_auth(service.token("alice")).header(MARK_HEADER, token);
+    call.send().await.unwrap().status().as_u16()
+}
+
+async fn leader_and_standby(service: &Service) -> (usize, usize) {
+    let leader = usize::from(readiness(&service.cluster.coordinators[1]).await.is_ok());
+    (leader, 1 - leader)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_cold_start_answers_nothing_before_a_late_coordinator_has_had_its_say() {
+    let service = Service::start(PAIR).await;
+    let (before, coordinators) = (publish(&service).await, &service.cluster.coordinators);
+    kill_workers(&service);
+    let stopped = service.stop().await;
+    put_back(&stopped, &before).await;
+    stopped.release().await;
+    lose_disk(&service, 0);
+    let terms = || log(&coordinators[0]).matches("leading epoch").count();
+    let earlier = terms();
+    coordinators[0].process.restart().unwrap();
+    eventually("a term", async || terms() > earlier).await;
+    let skipped = timeout(Duration::from_secs(6), newcomer(&service).skip(0)).await;
+    assert!(!matches!(skipped, Ok(Ok(_))), "a published batch was skipped");
+    coordinators[1].process.restart().unwrap();
+    says(&coordinators[0], "older than the bucket").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn one_that_is_gone_for_good_is_waited_for_once() {
+    let service = Service::start(PAIR).await;
+    publish(&service).await;
+    let survivor = &service.cluster.coordinators[0];
+    let waits = || log(survivor).matches("going on without these coordinators").count();
+    let earlier = waits();
+    for batch in 1..3 {
+        service.stop().await.release().await;
+        survivor.process.restart().unwrap();
+        service.alice.skip(batch).await.unwrap();
+        assert_eq!(waits(), earlier + 1);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_standby_that_is_stopped_remembers_all_that_was_shown_until_then() {
+    let service = Service::start(Shape { workers: 0, ..PAIR }).await;
+    let stopped = service.stop().await;
+    let before = save(&stopped).await;
+    stopped.release().await;
+    let [leader, standby] = [0, 1].map(|at| &service.cluster.coordinators[at]);
+    // It has looked at the bucket, and sleeps through the term in which the batch is skipped.
+    let holder = service.stop().await;
+    standby.process.restart().unwrap();
+    eventually("a standby", async || {
+        readiness(standby).await.is_err_and(|why| why.contains("the leader is at"))
+    })
+    .await;
+    standby.process.freeze();
+    holder.release().await;
+    leader.process.restart().unwrap();
+    let mut tenant = service.cluster.tenant("alice").unwrap();
+    tenant.urls.truncate(1);
+    Client::new(tenant).unwrap().skip(0).await.unwrap();
+    standby.process.terminate();
+    standby.process.thaw();
+    eventually("its exit", async || !standby.process.is_running()).await;
+
+    let stopped = service.stop().await;
+    put_back(&stopped, &before).await;
+    lose_disk(&service, 0);
+    stopped.start().await;
+    one_says(&service, "older than the bucket").await;
+    assert!(log(standby).contains(BEHIND));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_standby_that_keeps_found_founds_nothing_again_running_or_restarted() {
+    let service = Service::start(Shape { workers: 0, ..PAIR }).await;
+    let (leader, standby) = leader_and_standby(&service).await;
+    let coordinators = &service.cluster.coordinators;
+    coordinators[standby].process.kill();
+    lose_disk(&service, standby);
+    start_with_found(&service, standby);
+    let file = service.folder.path(&format!("cluster/coordinator-{standby}/seen-marks"));
+    eventually("its file", async || file.exists()).await;
+    coordinators[standby].process.freeze();
+    coordinators[leader].process.kill();
+    let stopped = service.seize().await;
+    put_back(&stopped, &Both::default()).await;
+    stopped.release().await;
+    coordinators[standby].process.thaw();
+    says(&coordinators[standby], "has served deployment").await;
+    start_with_found(&service, standby);
+    says(&coordinators[standby], "has served deployment").await;
+}
+
+#[tokio::test]
+async fn a_late_client_stops_a_service_that_was_founded_again_and_is_in_use() {
+    let service = Service::start(Shape { workers: 0, ..SMALL }).await;
+    let former = token(&service).await;
+    service.stop().await.release().await;
+    lose_disk(&service, 0);
+    start_with_found(&service, 0);
+    newcomer(&service).skip(0).await.unwrap();
+    assert_eq!(show(&service, &former).await, 503);
+    says(&service.cluster.coordinators[0], "older than the bucket").await;
+}
+
+#[tokio::test]
+async fn a_client_counts_after_the_receipt_key_has_changed() {
+    let service = Service::start(Shape { workers: 0, ..SMALL }).await;
+    let stopped = service.stop().await;
+    let before = save(&stopped).await;
+    stopped.start().await;
+    service.alice.skip(0).await.unwrap();
+    let later = token(&service).await;
+    let stopped = service.stop().await;
+    put_back(&stopped, &before).await;
+    drop(fs::remove_file(service.disk("seen-marks")));
+    service.folder.run(0, "identity --create new.key");
+    fs::rename(service.folder.path("new.key"), service.cluster.credentials.file(RECEIPT_KEY))
+        .unwrap();
+    stopped.start().await;
+    newcomer(&service).skip(1).await.unwrap();
+    assert_eq!(show(&service, &later).await, 503);
+}
+
+#[tokio::test]
+async fn followers_hear_of_a_fork_if_nobody_can_vouch_that_the_bucket_is_the_latest() {
+    let service = Service::start(SMALL).await;
+    let followed = service.alice.history().await.unwrap();
+    put_the_disk_back(&service).await;
+    kill_workers(&service);
+    fs::remove_file(service.disk("seen-marks")).unwrap();
+    let stopped = service.stop().await;
+    stopped.set_all(&Contents::new()).await;
+    restore(&service, stopped).await;
+    assert_ne!(newcomer(&service).history().await.unwrap(), followed);
+}
+
+#[tokio::test]
+async fn the_epoch_grows_across_a_restore_onto_a_new_metadata_store() {
+    let service = Service::start(Shape { workers: 0, ..SMALL }).await;
+    let epoch = async || service.cluster.operator().unwrap().overview().await.unwrap().epoch;
+    for batch in 0..50 {
+        service.alice.skip(batch).await.unwrap();
+    }
+    service.stop().await.start().await;
+    let before = epoch().await;
+    let stopped = service.stop().await;
+    for file in ["metadata.redb", "metadata.copy.redb"] {
+        fs::remove_file(service.disk(file)).unwrap();
+    }
+    restore(&service, stopped).await;
+    assert!(epoch().await > before);
+}
+
+/// As `s3 rm --recursive` does, it spares the marks that were written after the listing.
+#[tokio::test]
+async fn a_bucket_that_is_listed_and_then_deleted_is_refused() {
+    let service = Service::start(Shape { workers: 0, ..SMALL }).await;
+    let (blobs, coordinator) =
+        (service.stores().open().await.unwrap().1, &service.cluster.coordinators[0]);
+    let listed = blobs.list("").await.unwrap();
+    for batch in 0..5 {
+        service.alice.skip(batch).await.unwrap();
+    }
+    for key in listed {
+        blobs.delete(&key).await.unwrap();
+    }
+    says(coordinator, "the bucket has been emptied").await;
+    coordinator.process.restart().unwrap();
+    sleep(Duration::from_secs(1)).await;
+    says(coordinator, "the bucket has been emptied").await;
+    coordinator.process.kill();
+    assert_eq!(run_on(&service.stores(), &["restore"]).await.status.code(), Some(1));
+    super::is_repaired(&service).await;
+}

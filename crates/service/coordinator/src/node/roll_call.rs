@@ -1,0 +1,74 @@
+//! Which coordinators a cell has, and which of them have compared a term with what they remember.
+//!
+//! Both are notices in the metadata store. So stores that are put back still name the coordinators
+//! of their time, and a leader that starts cold knows whom to wait for.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use shardproof_store::{Error, Metadata, SeenMarks};
+use tokio::time::{sleep, timeout};
+
+use crate::records::{decode, encode};
+
+const ROLL: &str = "coordinators";
+/// What a machine that is gone adds to an unattended restart, once. See journal/what-no-store-can-tell.md.
+const PATIENCE: Duration = Duration::from_secs(15);
+const LOOK_EVERY: Duration = Duration::from_millis(200);
+/// Two that enrol at once may overwrite each other, so each looks again.
+const AFTER_ENROLLING: Duration = Duration::from_secs(1);
+
+fn answer_of(coordinator: &str) -> String {
+    format!("accepted-by-{coordinator}")
+}
+
+async fn roll(metadata: &dyn Metadata) -> Result<BTreeSet<String>, Error> {
+    Ok(decode(&metadata.notice(ROLL).await?).unwrap_or_default())
+}
+
+/// Keeps this coordinator on the roll, and names each term whose marks it accepts.
+pub(super) async fn answer(metadata: &dyn Metadata, seen: &SeenMarks, name: &str) -> ! {
+    let mut answered = None;
+    loop {
+        let term = seen.accepted_term_after(answered).await;
+        let was_enrolled = async {
+            metadata.bid(&answer_of(name), encode(&term)).await?;
+            let mut all = roll(metadata).await?;
+            match all.insert(name.into()) {
+                true => metadata.bid(ROLL, encode(&all)).await.and(Ok(false)),
+                false => Ok(true),
+            }
+        };
+        match was_enrolled.await {
+            Ok(true) => answered = Some(term),
+            _ => sleep(AFTER_ENROLLING).await,
+        }
+    }
+}
+
+/// Returns once all on the roll have accepted the term that this coordinator has just begun. Those
+/// that take too long are struck off, until they return.
+pub(super) async fn call(metadata: &dyn Metadata, seen: &SeenMarks) -> Result<(), Error> {
+    let (term, mut absent) = (encode(&seen.accepted_term_after(None).await), roll(metadata).await?);
+    let all_answer = async {
+        loop {
+            for name in absent.clone() {
+                if metadata.notice(&answer_of(&name)).await.is_ok_and(|it| it == term) {
+                    absent.remove(&name);
+                }
+            }
+            if absent.is_empty() {
+                return;
+            }
+            sleep(LOOK_EVERY).await;
+        }
+    };
+    if timeout(PATIENCE, all_answer).await.is_ok() {
+        return Ok(());
+    }
+    tracing::warn!(
+        ?absent,
+        "going on without these coordinators' word that the stores are current"
+    );
+    metadata.bid(ROLL, encode(&(&roll(metadata).await? - &absent))).await
+}
