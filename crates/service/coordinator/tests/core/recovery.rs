@@ -207,7 +207,7 @@ async fn old_verdicts_leave_the_metadata_store_and_keep_their_places_and_their_b
             }
         }
     }
-    assert_eq!(store.0.len() as u64, COUNT % VERDICTS_A_PAGE + 1);
+    assert_eq!(store.0.len() as u64, COUNT % VERDICTS_A_PAGE + COUNT / VERDICTS_A_PAGE + 1);
 
     // As if the leader had died before it deleted this one.
     store.0.insert(first.0.clone(), first.1);
@@ -230,5 +230,7 @@ async fn old_verdicts_leave_the_metadata_store_and_keep_their_places_and_their_b
 
     // As a restore notes a loss that is accepted.
     blobs.put(&format!("given-up/archive/{}/note", key::verdict_page(1)), "".into()).await.unwrap();
-    assert_eq!(elect(&store).await.proving(|it| it.lost_verdict(0)), None);
+    let mut core = elect(&store).await;
+    assert_eq!(core.proving(|it| it.lost_verdict(0)), None);
+    assert_eq!(core.fleet(|it| it.workers()).len() as u64, COUNT, "its bans have ended");
 }

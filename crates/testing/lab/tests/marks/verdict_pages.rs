@@ -52,7 +52,8 @@ async fn a_page_that_is_slow_to_fail_stops_no_job_and_lifts_no_ban() {
         assert_eq!(leader.workers().await.unwrap_err().code, Unavailable);
 
         site.bucket.obey(|_| Fate::Served);
-        eventually(async || knock(&leader, identity(0).address()).await == Err(Forbidden)).await;
+        eventually(async || leader.verdicts(0, 1000).await.is_ok()).await;
+        assert_eq!(knock(&leader, identity(0).address()).await, Err(Forbidden));
         assert_eq!(leader.verdicts(0, 1000).await.unwrap().len() as u64, HONEST);
         assert_eq!(leader.workers().await.unwrap().len() as u64, HONEST + 1);
     })

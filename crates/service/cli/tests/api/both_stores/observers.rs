@@ -108,8 +108,8 @@ async fn a_standby_that_is_stopped_remembers_all_that_was_shown_until_then() {
 
     let stopped = service.stop().await;
     put_back(&stopped, &before).await;
-    lose_disk(&service, 0);
-    stopped.start().await;
+    stopped.release().await;
+    standby.process.restart().unwrap();
     one_says(&service, "older than the bucket").await;
     assert!(log(standby).contains(BEHIND));
 }
@@ -203,7 +203,7 @@ async fn a_bucket_that_is_listed_and_then_deleted_is_refused() {
     let (blobs, coordinator) =
         (service.stores().open().await.unwrap().1, &service.cluster.coordinators[0]);
     let listed = blobs.list("").await.unwrap();
-    for batch in 0..5 {
+    for batch in 1..6 {
         service.alice.skip(batch).await.unwrap();
     }
     for key in listed {
