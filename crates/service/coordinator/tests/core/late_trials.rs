@@ -468,6 +468,8 @@ async fn a_leader_that_has_yet_to_read_that_page_pays_none_of_its_convicts() {
     let (_, page) = service.core.proving(|it| it.verdict_shelf()).unwrap().records.remove(0);
     service.core.proving(|it| it.verdicts_archived(0));
     service.run(SECOND, truth).await;
+    // As an earlier version left it.
+    service.store.0.remove(&key::convicts(0)).unwrap();
     service.change_leader();
     service.mend_shards().await;
     assert_eq!(service.receipts(), 0);
