@@ -22,6 +22,7 @@ Unsolved runs no longer count. A receipt that waits for a lost witness stops wai
 
 In the second case the batch is proved, and is published once the archive has moved. Until then it stays the first unpublished batch, so the tenant has at most one record more than before.
 
-A *skip* at the archive's limit was refused too, though it may be what frees a full bucket. It is now recorded like a proof, and the feed passes it once the archive has moved. `a_tenant_is_held_back_while_its_archive_lags` shows that.
+**Tried and undone.** A *skip* at the archive's limit is refused with `queue_full`, and can be repeated once the archive moves. We recorded it like a proof instead.
+An independent test then had the next batch refused, though all before it were shown as final. Letting that one in lets it be skipped too, without end. So either a skip or a batch must wait, and the promise is for the batch.
 
 **Tests.** The three in the core's `first_batch.rs`. The first replaces `a_tenant_is_held_back_while_its_runs_wait_for_receipts`, which required the refusal. It requires the bound on journals, and that later batches are refused.

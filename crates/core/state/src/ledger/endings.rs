@@ -99,6 +99,7 @@ impl Ledger {
             }
             Some(Stage::Live { .. }) => return Err(conflict(batch, "is live; cancel it first")),
             Some(Stage::Failed(_)) | None => {
+                self.check_archive(tenant, batch)?;
                 let job = known.unwrap_or(JobRecord::blank(None, self.now, 0));
                 self.conclude(tenant, batch, job, Stage::Skipped, Vec::new());
             }

@@ -242,7 +242,7 @@ impl Ledger {
             _ if job.is_some_and(|job| matches!(job.stage, Stage::Skipped)) => {
                 self.span_ended(name, span, None);
             }
-            // Nothing would take its place.
+            // Nothing would take its place. If the archive has no room yet, a later tick skips it.
             _ if is_off && job.is_some_and(has_failed) => drop(self.skip(&series, span)),
             _ => {
                 if let Some(plan) = plan.filter(is_proved).cloned() {

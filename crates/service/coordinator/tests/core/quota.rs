@@ -137,8 +137,8 @@ fn a_tenant_is_held_back_while_its_archive_lags() {
     let mut skip = |batch| core.ledger(|l| l.skip("tenant", batch));
     let held = (0..2000).find(|&batch| skip(batch).is_err()).expect("it was never held back");
     assert_eq!(skip(held).unwrap_err().code, ErrorCode::QueueFull);
-    // The first unpublished batch was skipped all the same.
-    assert_eq!(core.ledger(|l| l.next_batch("tenant")), held - 1);
+    // Every skip that was answered has moved the first unpublished batch on, which is always let in.
+    assert_eq!(core.ledger(|l| l.next_batch("tenant")), held);
     let mut skip = |batch| core.ledger(|l| l.skip("tenant", batch));
     // Neither a call that is repeated nor another tenant has to wait.
     skip(held - 1).unwrap();
