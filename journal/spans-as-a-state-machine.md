@@ -25,7 +25,8 @@ Only the chosen ones were built.
 `both_laws_hold_in_every_order` searches all states of three batches, with 26 events and a crash after every commit. It stops after two skipped spans. That is about 97,000 states.
 In each it checks the feed, and then plays the tenant and the command to the end.
 
-It failed with each of six rules of dd873cc put back: batches settle at the next tick; only a kept batch cannot be left out; `--off` forgets where spans stopped; a skipped span counts as proved, or as under way; a failed span is not made again.
+It failed with each of five rules of dd873cc put back: batches settle at the next tick; only a kept batch cannot be left out; `--off` forgets where spans stopped; a skipped span counts as proved, or as under way.
+It passes if a failed span is not made again, since halving gets past that. `spans/going_on.rs` fails then.
 
 A second search adds archiving. It then restores each of its 11,000 states beside each archive that can follow it, and goes on through 61,000 more. There only the middle batch is cancelled or skipped, and spans stay on.
 Its stand-in for the leader's search of the archive knows each span's batches, so `spans/going_on.rs` tests the real one. Neither search has a clock.

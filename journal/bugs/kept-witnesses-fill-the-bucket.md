@@ -12,6 +12,8 @@ And Garage's quota lags, so a copy could overfill the bucket. That span then had
 **Fix.** A kept witness is only a saving, so it makes way. Each call that a full store fails tells the ledger, and so does a reserve that cannot be made.
 After 10 s of that, the tenant that keeps the most loses its older half, and so on every 10 s. Meanwhile no span waits for more batches.
 The collector deletes such a witness even if the latest mark still names it, since a full bucket may take no later one. The halving stays, for batches that have no proofs yet.
+At first two single refusals within an hour were enough, and so was an outage that had cost the reserve. An independent test found both.
+Now a stored witness ends the shortage, unless refusals keep coming. And a store that does not itself say that it is full gets five minutes.
 
 **Cost.** Each of those batches is a span by itself, at the gas of a single proof. That is so whoever has filled the store.
 

@@ -26,8 +26,31 @@ const GAP_PATIENCE: Time = 30 * SECOND;
 const KEPT_PER_FREE: u64 = 4;
 /// A full store gets so long to be collected, before kept witnesses make way.
 const ROOM_PATIENCE: Time = 10 * SECOND;
-/// Refusals that are further apart belong to two shortages.
-const LONGEST_SHORTAGE: Time = 3600 * SECOND;
+/// The same for a store that may only be down.
+const OUTAGE_PATIENCE: Time = 300 * SECOND;
+/// Refusals that are further apart belong to two shortages, even if nothing was stored between them.
+const LONGEST_PAUSE: Time = 3600 * SECOND;
+
+/// How it is known that the store is full.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Fullness {
+    /// It fails writes, in words that we do not know.
+    Presumed,
+    /// It says so.
+    Stated,
+}
+
+/// A run of calls that have found no room.
+#[derive(Clone, Copy)]
+pub(super) struct Shortage {
+    /// When it began, or kept witnesses last made way.
+    since: Time,
+    latest: Time,
+    /// The surest of them.
+    fullness: Fullness,
+    /// Since the latest.
+    pub has_taken_witness: bool,
+}
 
 fn witnesses_of(job: &JobRecord) -> Option<KeptRecord> {
     let witness = job.witness.as_ref()?;
@@ -149,7 +172,9 @@ impl Ledger {
     /// a real batch was refused, and still would be.
     pub(super) fn is_full_after(&self, name: &str, batch: u64, statement: Statement) -> bool {
         if self.tenants[name].refused.is_some_and(|(at, it)| self.check_room(name, at, it).is_err())
-            || self.short_of_room.is_some_and(|since| self.now < since + 2 * ROOM_PATIENCE)
+            || self
+                .shortage
+                .is_some_and(|it| !it.has_taken_witness && self.now < it.latest + ROOM_PATIENCE)
         {
             return true;
         }
@@ -159,18 +184,25 @@ impl Ledger {
         }
     }
 
-    /// A call has failed because the store is full. A span frees its witnesses only after it has
-    /// copied them, so if that goes on, the tenant that keeps the most loses the older half.
-    pub fn found_no_room(&mut self) {
-        let lasted = self.short_of_room.map(|since| self.now.saturating_sub(since));
-        if lasted.is_some_and(|it| it < ROOM_PATIENCE) {
-            return;
-        }
-        self.short_of_room = Some(self.now);
-        let keepers = self.tenants.iter().filter(|(_, tenant)| !tenant.kept.is_empty());
-        if lasted.is_some_and(|it| it < LONGEST_SHORTAGE)
-            && let Some((name, tenant)) = keepers.max_by_key(|(name, _)| self.kept_bytes(name))
-        {
+    /// A call has failed for want of room. A span frees its witnesses only after it has copied them,
+    /// so if that goes on, the tenant that keeps the most loses the older half.
+    pub fn found_no_room(&mut self, fullness: Fullness) {
+        let now = self.now;
+        let goes_on = |it: &Shortage| {
+            now < it.latest + if it.has_taken_witness { ROOM_PATIENCE } else { LONGEST_PAUSE }
+        };
+        let earlier = self.shortage.filter(goes_on);
+        let (since, fullness) =
+            earlier.map_or((now, fullness), |it| (it.since, it.fullness.max(fullness)));
+        let patience = match fullness {
+            Fullness::Stated => ROOM_PATIENCE,
+            Fullness::Presumed => OUTAGE_PATIENCE,
+        };
+        let is_due = now >= since + patience;
+        let since = if is_due { now } else { since };
+        self.shortage = Some(Shortage { since, latest: now, fullness, has_taken_witness: false });
+        let keepers = self.tenants.iter().filter(|(_, tenant)| is_due && !tenant.kept.is_empty());
+        if let Some((name, tenant)) = keepers.max_by_key(|(name, _)| self.kept_bytes(name)) {
             let older = tenant.kept.keys().copied().take(tenant.kept.len().div_ceil(2));
             let (name, batches) = (name.clone(), Vec::from_iter(older));
             tracing::warn!(tenant = name, ?batches, "the store is full, so these are kept no more");

@@ -36,6 +36,7 @@ use shardproof_writes::Write;
 pub use self::quota::Unpaid;
 pub use self::{
     circuits::Circuits,
+    kept::Fullness,
     pauses::{Pause, Pauses},
     quota::KeySize,
     retiring::{KeysInUse, Retired},
@@ -139,8 +140,7 @@ pub struct Ledger {
     cell: u32,
     directory: Directory,
     short_of_workers: bool,
-    /// When the store was first found full, or kept witnesses last made way.
-    short_of_room: Option<Time>,
+    shortage: Option<kept::Shortage>,
     expected_ends: BTreeMap<Id, Time>,
     unpaid: BTreeMap<String, Unpaid>,
     pauses: Pauses,
@@ -175,7 +175,7 @@ impl Ledger {
             cell: 0,
             directory,
             short_of_workers: false,
-            short_of_room: None,
+            shortage: None,
             expected_ends: BTreeMap::new(),
             unpaid: BTreeMap::new(),
             pauses: Pauses::new(),

@@ -254,6 +254,7 @@ impl Ledger {
         }
         if witness.is_ok() {
             self.count_as_complete(tenant, id);
+            self.shortage.iter_mut().for_each(|it| it.has_taken_witness = true);
         }
         let is_stated = !witness.as_ref().is_err_and(|it| it.cause == Cause::CalculatorFailed);
         let is_known = self.needs_no_witness(&upload, prior, is_stated).inspect_err(|refusal| {

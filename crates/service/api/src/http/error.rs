@@ -4,6 +4,7 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
+use shardproof_coordinator::ledger::Fullness;
 use shardproof_protocol::api::{ApiError, ErrorCode};
 
 use super::Api;
@@ -54,7 +55,9 @@ pub async fn ask_for_room(State(api): State<Api>, response: Response) -> Respons
     if response.extensions().get().is_some_and(lacked_room)
         && let Ok(leader) = api.node.leader()
     {
-        leader.found_no_room().await;
+        // Without its reserve the leader refuses tenants itself, and an outage can have cost that too.
+        let is_ours = api.node.blobs().is_short_of_room();
+        leader.found_no_room(if is_ours { Fullness::Presumed } else { Fullness::Stated }).await;
     }
     response
 }

@@ -10,7 +10,7 @@ use shardproof_store::Sealed;
 
 use super::{Leader, Result, jobs::statement_of};
 use crate::{
-    ledger::Ledger,
+    ledger::{Fullness, Ledger},
     records::{KeptRecord, SpanPlan, SpanningRecord, key},
 };
 
@@ -68,8 +68,8 @@ impl Leader {
     }
 
     /// See [`Ledger::found_no_room`].
-    pub async fn found_no_room(&self) {
-        self.tell(|driver| driver.core.ledger(Ledger::found_no_room)).await;
+    pub async fn found_no_room(&self, fullness: Fullness) {
+        self.tell(move |driver| driver.core.ledger(|l| l.found_no_room(fullness))).await;
     }
 
     /// See [`Ledger::lose_witness`].

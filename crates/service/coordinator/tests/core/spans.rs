@@ -5,7 +5,7 @@ mod world;
 
 use shardproof_circuit::Digest;
 use shardproof_coordinator::{
-    ledger::{FinishedUpload, Ledger, Limits, Prior},
+    ledger::{FinishedUpload, Fullness::*, Ledger, Limits, Prior},
     records::{Cause, SpanPlan, Statement, Stored},
     time::{SECOND, Time},
 };
@@ -75,12 +75,26 @@ async fn kept_witnesses_make_way_only_if_the_store_stays_full() {
     let both = SpanSettings { mode: SpanMode::Both, from: None };
     service.core.ledger(|l| l.set_spans(TENANT, both));
     service.run(5 * SECOND, truth).await;
-    let refuse_at = |seconds: Time| {
-        service.core.at(seconds * SECOND).ledger(Ledger::found_no_room);
-        service.core.ledger(|l| l.spanning(TENANT))
+    let mut refuse_at = |seconds: Time, fullness| {
+        service.core.at(seconds * SECOND).ledger(|l| l.found_no_room(fullness));
+        let state = service.core.ledger(|l| l.spanning(TENANT));
+        if seconds == 9000 {
+            rig::submit(&mut service.core, &service.cut, 1);
+        }
+        (state.ready.len(), state.is_full)
     };
-    let states = [10, 19, 9000, 9010].map(refuse_at).map(|it| (it.ready.len(), it.is_full));
-    assert_eq!(states, [(1, true), (1, true), (1, true), (0, false)]);
+    // A moment, an outage, a refusal hours later, and another after a witness was stored.
+    for (at, how) in [
+        (10, Stated),
+        (19, Stated),
+        (4000, Presumed),
+        (4200, Presumed),
+        (9000, Stated),
+        (9025, Stated),
+    ] {
+        assert_eq!(refuse_at(at, how), (1, true), "at {at} s");
+    }
+    assert_eq!(refuse_at(9035, Stated), (0, false));
 }
 
 #[test]
