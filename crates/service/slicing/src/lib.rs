@@ -32,8 +32,10 @@ const WITNESSES_A_THREAD: u64 = 4;
 /// So many threads of a small chunk count as one. They are idle while its shard is decoded, and
 /// while earlier chunks finish. See journal/witness-path.md.
 const THREADS_A_CORE: u64 = 4;
-/// The largest chunk that a share's own thread takes. It is memory that each tenant adds.
+/// The largest chunk that a share's own thread takes.
 const RESERVED_WEIGHT: u64 = 2;
+/// So many of those threads work at once, or each tenant would add a chunk's memory.
+const RESERVES: usize = 8;
 /// A shard is held as bytes and decoded, with a value for each variable and a slice of those.
 const MEMORY_A_SHARD_BYTE: u64 = 6;
 
@@ -116,6 +118,7 @@ pub struct Slicer {
     waiting: Option<Arc<tokio::sync::Mutex<()>>>,
     /// One thread that no other share can take, so that several together do not set its pace.
     reserved: Arc<Semaphore>,
+    reserves: Arc<Semaphore>,
     room: Arc<Room>,
 }
 
@@ -130,29 +133,33 @@ impl Slicer {
     /// For one of several tenants. Its witnesses may carry so many bytes in all.
     pub fn share(&self, carried_bytes: usize) -> Self {
         let share = Self::on(self.threads, self.shared.clone(), carried_bytes);
-        Self { waiting: Some(Arc::default()), ..share }
+        Self { waiting: Some(Arc::default()), reserves: self.reserves.clone(), ..share }
     }
 
     fn on(threads: u32, shared: Arc<Semaphore>, most: usize) -> Self {
         let room = Arc::new(Room { most, taken: AtomicUsize::new(0) });
-        let [idle, reserved] = [threads as usize, 1].map(|threads| Semaphore::new(threads).into());
-        Self { threads, idle, shared, waiting: None, reserved, room }
+        let [idle, reserved, reserves] =
+            [threads as usize, 1, RESERVES].map(|threads| Semaphore::new(threads).into());
+        Self { threads, idle, shared, waiting: None, reserved, reserves, room }
     }
 
     /// For a chunk that counts as `weight` threads.
-    async fn take(self, weight: u64) -> (OwnedSemaphorePermit, Option<OwnedSemaphorePermit>) {
+    async fn take(self, weight: u64) -> (OwnedSemaphorePermit, [Option<OwnedSemaphorePermit>; 2]) {
         let threads = weight.min(self.threads.into()) as u32;
         let own = self.idle.acquire_many_owned(threads).await.expect("it is never closed");
-        let Some(waiting) = self.waiting else { return (own, None) };
+        let Some(waiting) = self.waiting else { return (own, [None, None]) };
         let _first_of_its_share = waiting.lock().await;
         // No more than another share must leave, or a large chunk would wait for that one's.
         let threads = threads.min(self.threads.div_ceil(2));
+        let reserve = async {
+            [self.reserved.acquire_owned().await.ok(), self.reserves.acquire_owned().await.ok()]
+        };
         let taken = tokio::select! {
             biased;
-            shared = self.shared.acquire_many_owned(threads) => shared,
-            reserved = self.reserved.acquire_owned(), if weight <= RESERVED_WEIGHT => reserved,
+            shared = self.shared.acquire_many_owned(threads) => [shared.ok(), None],
+            reserved = reserve, if weight <= RESERVED_WEIGHT => reserved,
         };
-        (own, taken.ok())
+        (own, taken)
     }
 
     /// The slices of `chunks`, in order, and for each chunk those of all the witnesses. Chunks must be consecutive, from one whose predecessors
@@ -342,6 +349,13 @@ async fn joined<T>(task: JoinHandle<T>) -> T {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_hundred_shares_add_only_a_few_threads() {
+        let all = Slicer::on(4, Semaphore::new(6).into(), 0);
+        let taken = Vec::from_iter((0..100).filter_map(|_| all.share(0).take(1).now_or_never()));
+        assert_eq!(taken.len(), 6 + RESERVES);
+    }
 
     #[test]
     fn one_share_leaves_room_for_any_chunk_and_several_take_turns() {

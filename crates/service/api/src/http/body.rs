@@ -12,12 +12,11 @@ use bytes::Bytes;
 use futures::StreamExt;
 use serde::de::{DeserializeOwned, Error};
 use shardproof_protocol::api::{ApiError, ErrorCode};
-use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::timeout;
 
 use super::error::{Answer, Refused, refuse};
 use super::{Api, auth::Tenant};
-use crate::intake::{Incoming, Pieces};
+use crate::intake::{Held, Incoming, Pieces};
 
 /// Enough for 200,000 public inputs, or the names of 100,000 slices.
 const MAX_JSON_BYTES: u64 = 16 << 20;
@@ -69,7 +68,7 @@ impl<S: Sync> FromRequest<S> for Incoming {
 }
 
 /// A tenant's JSON body, whatever its content type says, and its share of the tenant's allowance.
-pub struct JsonBody<T>(pub T, pub OwnedSemaphorePermit);
+pub struct JsonBody<T>(pub T, pub Held);
 
 impl<T: DeserializeOwned> FromRequest<Api> for JsonBody<T> {
     type Rejection = Refused;
@@ -81,7 +80,7 @@ impl<T: DeserializeOwned> FromRequest<Api> for JsonBody<T> {
 }
 
 /// The same, before it is parsed.
-pub struct JsonText(pub Bytes, pub OwnedSemaphorePermit);
+pub struct JsonText(pub Bytes, pub Held);
 
 impl FromRequest<Api> for JsonText {
     type Rejection = Refused;

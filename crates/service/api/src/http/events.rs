@@ -148,7 +148,7 @@ mod tests {
 
     #[test]
     fn events_count_against_their_tenant_until_they_are_read() {
-        let eve = Allowances::new(Slicer::new(1.try_into().unwrap())).of("eve");
+        let eve = Allowances::new(Slicer::new(1.try_into().unwrap()), 0).of("eve");
         let stage = Stage::Failed(Cause::MalformedWitness.with("x".repeat(2800)));
         let job = status_of("eve", 0, &JobRecord { stage, ..JobRecord::blank(None, 0, 0) }, 0);
         let stream = |events| unread(&eve, vec![(Event::default(), job.clone()); events]).ok();

@@ -1,5 +1,6 @@
 //! How much of the coordinator one tenant's calls may take. Most of those beyond that wait.
 
+mod memory;
 mod turnstile;
 
 use std::collections::HashMap;
@@ -8,43 +9,23 @@ use std::sync::{Arc, Mutex};
 use bytes::Bytes;
 use shardproof_protocol::api::{ApiError, ErrorCode};
 use shardproof_slicing::Slicer;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::Semaphore;
 
+use self::memory::Pool;
+pub use self::memory::{Held, Memory};
 use self::turnstile::Turnstile;
 use super::order::Line;
 
 const MEMORY_BYTES: u64 = 128 << 20;
-/// What the smallest transfer counts as, so that there are at most 2,048 at once.
-const LEAST_BYTES: u64 = 64 << 10;
 /// A proof is verified again, which takes a core for some milliseconds, and a timeline is long.
 const LARGE_READS: usize = 4;
 /// For what the chunks of its plain witnesses leave for later ones.
 pub const CARRIED_BYTES: usize = 512 << 20;
 
-/// Room for transfers. Whoever holds some must not wait for more of the same.
-#[derive(Clone)]
-pub struct Memory(Arc<Semaphore>);
-
-impl Default for Memory {
-    fn default() -> Self {
-        Self(Semaphore::new(MEMORY_BYTES as usize).into())
-    }
-}
-
-impl Memory {
-    pub async fn take(&self, bytes: u64) -> OwnedSemaphorePermit {
-        self.0.clone().acquire_many_owned(charge(bytes)).await.expect("it is never closed")
-    }
-}
-
-fn charge(bytes: u64) -> u32 {
-    bytes.clamp(LEAST_BYTES, MEMORY_BYTES) as u32
-}
-
 /// An answer that counts until its last byte has been sent.
 struct Counted {
     blob: Bytes,
-    _memory: OwnedSemaphorePermit,
+    _memory: Held,
 }
 
 impl AsRef<[u8]> for Counted {
@@ -69,11 +50,11 @@ pub struct Allowance {
     pub(crate) turnstile: Arc<Turnstile>,
     pub(super) line: Arc<Line>,
     /// Held while a calculator is received and stored, which is whole in memory.
-    pub(super) calculator: Arc<tokio::sync::Mutex<()>>,
+    pub(super) calculator: Memory,
 }
 
 impl Allowance {
-    pub async fn memory(&self, bytes: u64) -> OwnedSemaphorePermit {
+    pub async fn memory(&self, bytes: u64) -> Held {
         self.transfers.take(bytes).await
     }
 
@@ -99,9 +80,9 @@ impl Allowance {
     }
 
     /// For so many bytes that wait to be read, in whatever form.
-    pub fn room_for_unread(&self, bytes: u64) -> Result<OwnedSemaphorePermit, ApiError> {
-        self.answers.0.clone().try_acquire_many_owned(charge(bytes)).map_err(|_| {
-            let message = format!("{} MiB of answers wait to be read", MEMORY_BYTES >> 20);
+    pub fn room_for_unread(&self, bytes: u64) -> Result<Held, ApiError> {
+        self.answers.try_take(bytes).ok_or_else(|| {
+            let message = "too many large answers wait to be read";
             ApiError::new(ErrorCode::QueueFull, message).retry_after(1000)
         })
     }
@@ -109,18 +90,23 @@ impl Allowance {
 
 pub struct Allowances {
     slicer: Slicer,
+    pools: [Pool; 5],
+    calculators: Pool,
     all: Mutex<HashMap<String, Allowance>>,
 }
 
 impl Allowances {
-    /// Each has a share of this slicer.
-    pub fn new(slicer: Slicer) -> Self {
-        Self { slicer, all: Mutex::default() }
+    /// Each has a share of this slicer, and of a machine with so much memory.
+    pub fn new(slicer: Slicer, machine_bytes: u64) -> Self {
+        let pools = std::array::from_fn(|_| Pool::new(MEMORY_BYTES, machine_bytes));
+        let calculators = Pool::new(shardproof_calculator::MAX_BYTES, machine_bytes);
+        Self { slicer, pools, calculators, all: Mutex::default() }
     }
 
     pub fn of(&self, tenant: &str) -> Allowance {
         let new = || {
-            let (transfers, packs, storing, inputs, answers, line, calculator) = Default::default();
+            let [transfers, packs, storing, inputs, answers] =
+                self.pools.each_ref().map(Pool::share);
             let (reads, slicer) = (Semaphore::new(LARGE_READS), self.slicer.share(CARRIED_BYTES));
             Allowance {
                 transfers,
@@ -131,8 +117,8 @@ impl Allowances {
                 reads: reads.into(),
                 slicer,
                 turnstile: Arc::default(),
-                line,
-                calculator,
+                line: Arc::default(),
+                calculator: self.calculators.share(),
             }
         };
         self.all.lock().expect("no holder panics").entry(tenant.into()).or_insert_with(new).clone()
@@ -145,7 +131,7 @@ mod tests {
 
     #[test]
     fn answers_count_against_their_own_caller_until_they_are_read() {
-        let allowances = Allowances::new(Slicer::new(1.try_into().unwrap()));
+        let allowances = Allowances::new(Slicer::new(1.try_into().unwrap()), 0);
         let page = Bytes::from(vec![0; 10 << 20]);
         let answer = |tenant| allowances.of(tenant).unread(page.clone());
         let mut unread: Vec<_> = (0..100).map_while(|_| answer("eve").ok()).collect();

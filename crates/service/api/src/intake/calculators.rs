@@ -22,7 +22,7 @@ use super::bad_request;
 use super::pilots::Pilots;
 use super::rooms::{FIRST_TURN, Lease, Rooms};
 
-/// Each tenant has so much beside what all share, so a small batch never waits for other tenants.
+/// A tenant has so much beside what all share, so a small batch waits for no large one.
 const RESERVED_BYTES: u64 = 512 << 20;
 /// Of CPU. circom's code takes about two for each megabyte.
 const COMPILING_SECONDS: u64 = 600;
@@ -36,6 +36,8 @@ pub struct Calculators {
     /// One tenant may take half of them.
     rooms: Rooms,
     share_mib: u32,
+    /// The reserves in use add up to one more share.
+    reserves: Arc<Semaphore>,
     shares: Mutex<HashMap<String, Arc<Share>>>,
     /// The one that was used last is at the back.
     compiled: Mutex<VecDeque<Compiled>>,
@@ -70,7 +72,7 @@ struct Room {
     bytes: u64,
     /// `None` in the tenant's reserved memory.
     lease: Option<Lease>,
-    _own: [Option<OwnedSemaphorePermit>; 2],
+    _own: [Option<OwnedSemaphorePermit>; 3],
 }
 
 impl Calculators {
@@ -81,6 +83,10 @@ impl Calculators {
             threads: cores.min(threads.get().into()),
             rooms: Rooms::new(memory_mib),
             share_mib: memory_mib / 2,
+            reserves: Semaphore::new(
+                (u64::from(memory_mib / 2) << 20).div_ceil(RESERVED_BYTES) as usize
+            )
+            .into(),
             shares: Mutex::default(),
             compiled: Mutex::default(),
         })
@@ -219,12 +225,16 @@ impl Calculators {
         })?;
         let own = share.memory.clone().acquire_many_owned(mib(threads) as u32).await;
         let is_small = bytes(1) <= RESERVED_BYTES;
-        let (threads, lease, reserved) = tokio::select! {
-            biased;
-            lease = self.rooms.lease(mib(threads) as u32, turn) => (threads, Some(lease), None),
-            reserved = share.reserved.clone().acquire_owned(), if is_small => (1, None, reserved.ok()),
+        let reserve = async {
+            let own = share.reserved.clone().acquire_owned().await;
+            [own.ok(), self.reserves.clone().acquire_owned().await.ok()]
         };
-        Ok(Room { threads, bytes: bytes(threads), lease, _own: [own.ok(), reserved] })
+        let (threads, lease, [reserved, of_all]) = tokio::select! {
+            biased;
+            lease = self.rooms.lease(mib(threads) as u32, turn) => (threads, Some(lease), [None, None]),
+            reserved = reserve, if is_small => (1, None, reserved),
+        };
+        Ok(Room { threads, bytes: bytes(threads), lease, _own: [own.ok(), reserved, of_all] })
     }
 
     fn share(&self, tenant: &str) -> Arc<Share> {
@@ -286,6 +296,18 @@ pub(super) fn refusal(error: Error) -> ApiError {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_hundred_tenants_take_half_as_much_again_as_all_share() {
+        let all = Calculators::new(NonZero::<u16>::MIN, 8 << 10);
+        let room = async |tenant: u32| {
+            let share = all.share(&tenant.to_string());
+            let room = all.room(&share, 1, |_| RESERVED_BYTES, FIRST_TURN);
+            tokio::time::timeout(FIRST_TURN / 2, room).await
+        };
+        let rooms = futures::future::join_all((0..100).map(|it| room(it))).await;
+        assert_eq!(rooms.iter().flatten().count(), 16 + 8);
+    }
 
     #[tokio::test(start_paused = true)]
     async fn two_tenants_who_fill_the_memory_do_not_keep_a_third_waiting() {

@@ -68,6 +68,11 @@ impl Incoming {
         self.within_limit(self.announced.unwrap_or(self.received))
     }
 
+    /// Its length, or else its limit.
+    pub(super) fn most_bytes(&self) -> u64 {
+        self.announced.unwrap_or(self.limit.0)
+    }
+
     fn within_limit(&self, bytes: u64) -> Result<(), ApiError> {
         let (limit, what, code) = self.limit;
         let too_large = || ApiError::new(code, format!("{what} may have {limit} bytes"));

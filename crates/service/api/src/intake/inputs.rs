@@ -54,7 +54,7 @@ impl Intake {
         let leader = self.node.leader()?;
         let key = leader.circuit(tenant, circuit).await?;
         file.limit(MAX_BYTES, "a calculator")?;
-        let _turn = self.allowances.of(tenant).calculator.lock_owned().await;
+        let _memory = self.allowances.of(tenant).calculator.take(file.most_bytes()).await;
         let wasm = file.take(MAX_BYTES as usize + 1).await?;
         let (digest, wasm) = blocking(|| (Digest::of(&wasm), wasm)).await;
         let calculator = self.calculators.compiled(tenant, digest, ready(Ok(wasm.clone()))).await?;

@@ -19,7 +19,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use super::{bad_request, store_error};
 
-/// For all tenants together, and for one step of one.
+/// For all tenants together, if that is within a third of the machine, and for one step of one.
 const BUDGET_MIB: u32 = 2 * MOST_MIB;
 const MOST_MIB: u32 = (Appetite::MOST_BYTES >> 20) as u32;
 /// What the smallest step counts as, so that only so many share the cores.
@@ -34,26 +34,16 @@ pub type Revoked = Shared<BoxFuture<'static, ()>>;
 
 pub struct Budget {
     main: Semaphore,
-    /// For one step of any size.
+    main_mib: u32,
+    /// The most for one step. If that is more than `main_mib`, it runs alone.
+    most_mib: u32,
+    /// For one step of up to half of `main_mib`.
     side: Semaphore,
     /// For the first turn of one step of the least size.
     brief: Semaphore,
     /// For each step that waits, how long it lets another have the side lane.
     waiting: watch::Sender<Vec<Duration>>,
     least_turn: Duration,
-}
-
-impl Default for Budget {
-    fn default() -> Self {
-        let (main, side) = (Semaphore::new(BUDGET_MIB as usize), Semaphore::new(1));
-        Self {
-            main,
-            side,
-            brief: Semaphore::new(1),
-            waiting: <_>::default(),
-            least_turn: LEAST_TURN,
-        }
-    }
 }
 
 /// Lists a step as waiting until it is dropped.
@@ -78,6 +68,20 @@ impl Drop for Waiting<'_> {
 }
 
 impl Budget {
+    pub fn new(machine_bytes: u64) -> Self {
+        let within = |bytes: u64, most: u32| (bytes >> 20).min(most.into()) as u32;
+        let main_mib = within(machine_bytes / 3, BUDGET_MIB);
+        Self {
+            main: Semaphore::new(main_mib as usize),
+            main_mib,
+            most_mib: within(machine_bytes, MOST_MIB),
+            side: Semaphore::new(1),
+            brief: Semaphore::new(1),
+            waiting: <_>::default(),
+            least_turn: LEAST_TURN,
+        }
+    }
+
     /// Runs `work` once there is room for its `bytes`. It has ended when this returns. In the side
     /// lane it may be stopped, and begun again.
     pub async fn run<T: Send + 'static>(
@@ -100,25 +104,26 @@ impl Budget {
         headway: &Headway,
         work: impl FnOnce() -> T + Clone + Send + 'static,
     ) -> Result<T, ApiError> {
-        let mib = bytes >> 20;
-        if mib > MOST_MIB.into() {
+        let (mib, most) = (bytes >> 20, self.most_mib);
+        if mib > most.into() {
             return Err(bad_request(format!(
-                "making its keys would take {mib} MiB of memory, and the limit is {MOST_MIB}: prove \
+                "making its keys would take {mib} MiB of memory, and the limit is {most}: prove \
                  a smaller circuit, with several witnesses a batch"
             )));
         }
-        let mib = LEAST_MIB.max(mib as u32);
+        let fits_aside = mib as u32 <= self.main_mib / 2;
+        let mut may_be_brief = fits_aside && mib as u32 <= LEAST_MIB;
+        let mib = LEAST_MIB.max(mib as u32).min(self.main_mib);
         // It keeps its place in the main queue throughout.
         let mut main = pin!(maybe_done(self.main.acquire_many(mib)));
         let (mut patience, mut sure_turn) = (self.least_turn, self.least_turn);
-        let mut may_be_brief = mib == LEAST_MIB;
         loop {
             let lane = async {
                 tokio::select! {
                     biased;
                     () = &mut main => None,
                     place = self.brief.acquire(), if may_be_brief => place.ok(),
-                    place = self.side_lane(patience), if !may_be_brief => Some(place),
+                    place = self.side_lane(fits_aside.then_some(patience)), if !may_be_brief => Some(place),
                 }
             };
             let mut side = unless(revoked, lane).await?;
@@ -161,12 +166,18 @@ impl Budget {
         }
     }
 
-    async fn side_lane(&self, patience: Duration) -> SemaphorePermit<'_> {
-        if let Ok(place) = self.side.try_acquire() {
+    /// A step with no `patience` is too large for that lane. It only asks for its turn in the other.
+    async fn side_lane(&self, patience: Option<Duration>) -> SemaphorePermit<'_> {
+        let (fits, patience) =
+            (patience.is_some(), patience.unwrap_or(Duration::from_secs(1 << 30)));
+        if fits && let Ok(place) = self.side.try_acquire() {
             return place;
         }
         self.waiting.send_modify(|all| all.push(patience));
         let _waiting = Waiting(self, patience);
+        if !fits {
+            return std::future::pending().await;
+        }
         self.side.acquire().await.expect("it is never closed")
     }
 
@@ -259,7 +270,7 @@ mod tests {
 
     #[tokio::test]
     async fn no_number_of_endless_steps_keeps_a_brief_one_out() {
-        let (budget, (revoke, revoked)) = (Budget::default(), oneshot::channel::<()>());
+        let (budget, (revoke, revoked)) = (Budget::new(u64::MAX), oneshot::channel::<()>());
         let revoked = revoked.map(drop).boxed().shared();
         let endless = [MOST_MIB, MOST_MIB, LEAST_MIB].map(|mib| {
             budget.run(u64::from(mib) << 20, 1, &revoked, || {
@@ -282,7 +293,7 @@ mod tests {
 
     #[tokio::test]
     async fn two_of_the_largest_that_make_headway_give_a_third_its_turn_and_then_go_on() {
-        let (budget, never) = (Budget::default(), pending().boxed().shared());
+        let (budget, never) = (Budget::new(u64::MAX), pending().boxed().shared());
         let _no_side_lane = budget.side.acquire().await.unwrap();
         let (most, (finish, finished)) = (u64::from(MOST_MIB) << 20, watch::channel(false));
         let long = [(); 2].map(async |()| {
@@ -307,10 +318,22 @@ mod tests {
         assert_eq!(ended, (vec![Ok(()); 2], Ok(Ok(7))));
     }
 
+    #[tokio::test]
+    async fn a_small_machine_takes_one_large_step_at_a_time_and_small_ones_beside_it() {
+        let (budget, never) = (Budget::new(4 << 30), pending().boxed().shared());
+        assert!(budget.run(5 << 30, 1, &never, || ()).await.is_err());
+        let theirs = budget.main.acquire().await.unwrap();
+        let mut large = pin!(budget.run(3 << 30, 1, &never, || ()));
+        assert!(tokio::time::timeout(Duration::from_secs(1), &mut large).await.is_err());
+        assert_eq!(budget.run(1 << 20, 1, &never, || 7).await, Ok(7));
+        drop(theirs);
+        assert_eq!(large.await, Ok(()));
+    }
+
     /// Those stand for steps that read a file, and so make no headway.
     #[tokio::test(start_paused = true)]
     async fn a_large_step_does_not_wait_for_two_of_the_largest() {
-        let (budget, never) = (Budget::default(), pending().boxed().shared());
+        let (budget, never) = (Budget::new(u64::MAX), pending().boxed().shared());
         let _theirs = budget.main.acquire_many(2 * MOST_MIB).await.unwrap();
         let large = budget.run(u64::from(MOST_MIB) << 20, 1, &never, || ());
         let done = tokio::time::timeout(Duration::from_secs(3600), large).await;
@@ -319,7 +342,7 @@ mod tests {
 
     #[tokio::test]
     async fn nor_does_one_that_takes_many_turns_wait_for_an_endless_one_in_the_side_lane() {
-        let budget = Budget { least_turn: Duration::from_millis(10), ..Budget::default() };
+        let budget = Budget { least_turn: Duration::from_millis(10), ..Budget::new(u64::MAX) };
         let _theirs = budget.main.acquire_many(2 * MOST_MIB).await.unwrap();
         let (revoke, revoked) = oneshot::channel::<()>();
         let revoked = revoked.map(drop).boxed().shared();
@@ -339,7 +362,7 @@ mod tests {
     #[tokio::test]
     async fn a_stream_of_short_steps_of_any_size_does_not_keep_a_long_one_from_ending() {
         for mib in [LEAST_MIB, MOST_MIB] {
-            let budget = Budget { least_turn: Duration::from_millis(10), ..Budget::default() };
+            let budget = Budget { least_turn: Duration::from_millis(10), ..Budget::new(u64::MAX) };
             let _theirs = budget.main.acquire_many(2 * MOST_MIB).await.unwrap();
             let never = pending().boxed().shared();
             let long = budget.run(u64::from(MOST_MIB) << 20, 1, &never, || {
@@ -364,7 +387,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_small_step_does_not_wait_for_that_ones_turn_to_end() {
-        let (budget, never) = (Budget::default(), pending().boxed().shared());
+        let (budget, never) = (Budget::new(u64::MAX), pending().boxed().shared());
         let _theirs = (budget.main.acquire_many(2 * MOST_MIB).await, budget.side.acquire().await);
         let small = tokio::time::timeout(Duration::from_secs(60), budget.run(0, 1, &never, || 7));
         assert_eq!(small.await, Ok(Ok(7)));
@@ -372,7 +395,7 @@ mod tests {
 
     #[tokio::test]
     async fn the_largest_step_holds_up_no_other_and_stops_with_its_token() {
-        let (budget, never) = (Budget::default(), pending().boxed().shared());
+        let (budget, never) = (Budget::new(u64::MAX), pending().boxed().shared());
         let ((revoke, revoked), (begin, mut begun)) =
             (oneshot::channel::<()>(), watch::channel(()));
         let (revoked, most) = (revoked.map(drop).boxed().shared(), u64::from(MOST_MIB) << 20);

@@ -44,7 +44,7 @@ use shardproof_protocol::api::{ApiError, ErrorCode, JobStatus};
 use shardproof_slicing::{Slicer, blocking};
 
 use allowance::Memory;
-pub(crate) use allowance::{Allowance, Allowances};
+pub(crate) use allowance::{Allowance, Allowances, Held};
 pub use incoming::{Incoming, Pieces};
 pub use keygen::choose_cut;
 pub use naming::Wishes;
@@ -75,6 +75,8 @@ pub struct IntakeConfig {
     pub slicing_threads: NonZero<u16>,
     /// For tenants' calculators, and the witnesses that they make.
     pub calculator_memory_mib: u32,
+    /// The memory that this process may take. It bounds what all tenants hold together.
+    pub machine_bytes: u64,
     /// Seconds until a file whose upload has stalled is deleted.
     pub spool_expiry: u64,
 }
@@ -104,7 +106,8 @@ impl Intake {
             .with_context(|| format!("cannot use {}", spool.display()))?;
         Ok(Self {
             registrar: Arc::new(Registrar::new(node.clone(), setups, spools.clone(), &config)),
-            allowances: Allowances::new(Slicer::new(config.slicing_threads)).into(),
+            allowances: Allowances::new(Slicer::new(config.slicing_threads), config.machine_bytes)
+                .into(),
             node,
             calculators: calculators::Calculators::new(
                 config.slicing_threads,
@@ -170,7 +173,9 @@ impl Intake {
             let (spools, keys) = (self.spools.clone(), self.node.key_blobs().clone());
             blocking(move || keys.shrink_cache()).await;
             let is_full = self.node.metadata.has_standbys()
+                // With several cells, a standby may ask for one.
                 && (self.node.leader().is_ok()
+                    || self.node.cell() == 1
                     || self.node.vitals.hears_pleas.load(Ordering::Relaxed))
                 && blocking(move || spools.check_room().is_err()).await;
             self.node.vitals.disk_full.store(is_full, Ordering::Relaxed);

@@ -14,8 +14,10 @@ use shardproof_circuit::Digest;
 use shardproof_coordinator::keys::SliceRef;
 use shardproof_protocol::api::{ApiError, Pack, SliceHeader, SliceName};
 use shardproof_slicing::Slice;
-use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{Notify, Semaphore};
 use tokio::time::{Instant, sleep_until};
+
+use super::Held;
 
 use super::store_error;
 
@@ -67,7 +69,7 @@ struct Open {
 #[derive(Default)]
 struct Contents {
     /// Each with its share of memory, which lasts until the pack is written.
-    slices: Mutex<Vec<(Slice, OwnedSemaphorePermit)>>,
+    slices: Mutex<Vec<(Slice, Held)>>,
     full: Notify,
 }
 
@@ -83,7 +85,7 @@ impl Packer {
     pub fn add<F: Future<Output = Result<(), ApiError>> + Send + 'static>(
         self: &Arc<Self>,
         slice: Slice,
-        memory: OwnedSemaphorePermit,
+        memory: Held,
         filling: &Filling,
         write: impl FnOnce(Vec<Slice>) -> F + Send + 'static,
     ) -> Written {
@@ -177,14 +179,13 @@ mod tests {
     /// How many packs each of so many uploads writes, if their slices come 10 ms apart.
     async fn packs_of_each(uploads: usize, slices: u32, apart: Duration) -> usize {
         let (filling, packs) = (Filling::default(), Arc::new(AtomicUsize::new(0)));
-        let memory = Arc::new(Semaphore::new(Semaphore::MAX_PERMITS));
         let upload = async |number: usize| {
             tokio::time::sleep(apart * number as u32).await;
             let (packer, mut written) = (Packer::new(), Vec::new());
             for chunk in 0..slices {
                 let slice =
                     Slice { name: SliceName::of(chunk, 0, b"slice"), bytes: "slice".into() };
-                let (room, packs) = (memory.clone().acquire_owned().await.unwrap(), packs.clone());
+                let (room, packs) = (crate::intake::Memory::default().take(0).await, packs.clone());
                 let write = async move |_| Ok(_ = packs.fetch_add(1, Relaxed));
                 written.push(packer.add(slice, room, &filling, write));
                 tokio::time::sleep(Duration::from_millis(10)).await;

@@ -85,14 +85,14 @@ impl Registrar {
     pub fn new(node: Node, setups: Setups, spools: Spools, config: &IntakeConfig) -> Self {
         let (max_bytes, max_public_inputs) =
             (u64::from(config.max_circuit_mib) << 20, config.max_public_inputs);
-        let (budget, turns, making, standings, endings, checking) = Default::default();
+        let (turns, making, standings, endings, checking) = Default::default();
         Self {
             node,
             setups: setups.into(),
             spools,
             max_bytes,
             max_public_inputs,
-            budget,
+            budget: Budget::new(config.machine_bytes).into(),
             turns,
             making,
             standings,

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Result;
+use rustix::process::{Resource, getrlimit};
 use serde_json::json;
 use shardproof_market::{Counter, keep_ticket};
 use shardproof_relay::Url;
@@ -127,8 +128,8 @@ fn default_memory(threads: u32, cores: u32, machine_bytes: u64) -> u64 {
     (u64::from(threads) * each_thread).max(3 << 29)
 }
 
-/// That of the machine, or the limit of this process's container or service if that is less.
-pub(super) fn machine_memory() -> Option<u64> {
+/// That of the machine, or the limit of this process, its container or its service if that is less.
+pub(crate) fn machine_memory() -> Option<u64> {
     let (mut system, own) = (System::new().ok()?, sysinfo::get_current_pid().ok()?);
     system.refresh_memory();
     system.refresh_processes_specifics(
@@ -136,7 +137,9 @@ pub(super) fn machine_memory() -> Option<u64> {
         false,
         ProcessRefreshKind::nothing(),
     );
-    Some(system.process(own)?.cgroup_limits().map_or(system.total_memory(), |it| it.total_memory))
+    let all =
+        system.process(own)?.cgroup_limits().map_or(system.total_memory(), |it| it.total_memory);
+    Some(all.min(getrlimit(Resource::Data).current.unwrap_or(all)))
 }
 
 #[cfg(test)]

@@ -66,8 +66,9 @@ struct IntakeOptions {
     #[arg(long, default_value = "16")]
     slicing_threads: NonZero<u16>,
     /// Memory for calculating witnesses from tenants' inputs; one tenant may take half
-    #[arg(long, default_value_t = 8192)]
-    calculator_memory_mib: u32,
+    /// [default: half of the machine's, up to 8192]
+    #[arg(long)]
+    calculator_memory_mib: Option<u32>,
     /// Seconds that the received part of a broken .wtns upload is kept
     #[arg(long, default_value_t = 600)]
     spool_expiry: u64,
@@ -75,13 +76,16 @@ struct IntakeOptions {
 
 impl From<IntakeOptions> for IntakeConfig {
     fn from(options: IntakeOptions) -> Self {
+        let machine_bytes = crate::commands::worker::machine_memory().unwrap_or(64 << 30);
+        let half_mib = (machine_bytes >> 21).min(8192) as u32;
         Self {
             srs: options.srs,
             allow_insecure_setup: options.allow_insecure_setup,
             max_circuit_mib: options.max_circuit_mib,
             max_public_inputs: options.max_public_inputs,
             slicing_threads: options.slicing_threads,
-            calculator_memory_mib: options.calculator_memory_mib,
+            calculator_memory_mib: options.calculator_memory_mib.unwrap_or(half_mib),
+            machine_bytes,
             spool_expiry: options.spool_expiry,
         }
     }

@@ -160,6 +160,7 @@ impl Process {
             max_public_inputs: 64,
             slicing_threads: std::num::NonZero::<u16>::MIN,
             calculator_memory_mib: 0,
+            machine_bytes: 64 << 30,
             spool_expiry: 2,
         };
         let intake = Arc::new(Intake::open(node.clone(), config, world.disk.path().join("spool"))?);

@@ -1,0 +1,81 @@
+//! Room for what calls hold in memory, for each tenant and for all of them together.
+
+use std::sync::Arc;
+
+use futures::FutureExt;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::task::unconstrained;
+
+/// What the smallest transfer counts as, so that there are at most 2,048 at once.
+const LEAST_BYTES: u64 = 64 << 10;
+/// Each tenant has so much beside the pool, so that no small call waits for other tenants.
+const RESERVED_BYTES: u32 = 4 << 20;
+
+/// All tenants' room of one kind. Each kind has its own, since a call may hold one and wait for another.
+pub struct Pool {
+    all: Arc<Semaphore>,
+    each: u64,
+}
+
+impl Pool {
+    /// A sixteenth of the machine's memory. But a tenant and its spans always leave room for another.
+    pub fn new(each: u64, machine_bytes: u64) -> Self {
+        Self { all: Semaphore::new((machine_bytes / 16).max(3 * each) as usize).into(), each }
+    }
+
+    /// For one more tenant.
+    pub fn share(&self) -> Memory {
+        let [own, reserved] =
+            [self.each as usize, RESERVED_BYTES as usize].map(|it| Semaphore::new(it).into());
+        Memory { most: self.each, own, reserved, pool: self.all.clone() }
+    }
+}
+
+/// One tenant's room. Whoever holds some must not wait for more of the same.
+#[derive(Clone)]
+pub struct Memory {
+    most: u64,
+    own: Arc<Semaphore>,
+    reserved: Arc<Semaphore>,
+    pool: Arc<Semaphore>,
+}
+
+/// Some of that, until it is dropped.
+pub type Held = [OwnedSemaphorePermit; 2];
+
+/// For work that is no tenant's.
+impl Default for Memory {
+    fn default() -> Self {
+        Pool::new(super::MEMORY_BYTES, 0).share()
+    }
+}
+
+impl Memory {
+    pub async fn take(&self, bytes: u64) -> Held {
+        let bytes = bytes.clamp(LEAST_BYTES, self.most) as u32;
+        let from = |room: &Arc<Semaphore>| room.clone().acquire_many_owned(bytes);
+        let own = from(&self.own).await;
+        let shared = tokio::select! {
+            biased;
+            pooled = from(&self.pool) => pooled,
+            reserved = from(&self.reserved), if bytes <= RESERVED_BYTES => reserved,
+        };
+        [own, shared].map(|it| it.expect("it is never closed"))
+    }
+
+    /// `None` if it would have to wait.
+    pub fn try_take(&self, bytes: u64) -> Option<Held> {
+        unconstrained(self.take(bytes)).now_or_never()
+    }
+}
+
+#[test]
+fn a_thousand_tenants_fill_only_the_pool_and_keep_no_small_call_waiting() {
+    let pool = Pool::new(128 << 20, 16 << 30);
+    let mut held = Vec::from_iter((0..1000).filter_map(|_| pool.share().try_take(128 << 20)));
+    let alice = pool.share();
+    assert_eq!(held.len(), 8);
+    assert!(alice.try_take(4 << 20).is_some() && alice.try_take(5 << 20).is_none());
+    held.pop();
+    assert!(alice.try_take(1 << 30).is_some());
+}
