@@ -95,7 +95,7 @@ impl Vitals {
 
     /// Returns once `holds` has held for long enough. A successor may be no better off, so
     /// coordinators that all have a handicap take longer turns.
-    async fn endure(&self, mut holds: impl AsyncFnMut() -> bool) {
+    pub(crate) async fn endure(&self, mut holds: impl AsyncFnMut() -> bool) {
         let mut since = Instant::now();
         while since.elapsed() < PATIENCE * 2u32.pow(self.failed.within(MEMORY).min(MOST_DOUBLINGS))
         {

@@ -153,7 +153,10 @@ async fn answer<F: Future<Output = Option<Fitness>>>(
             continue;
         };
         vitals.hears_pleas.store(true, Relaxed);
-        let relieves = fitness().await.is_some_and(|it| it.relieves(&plight));
+        // It may serve nobody again, so it takes only a cell that proves nothing as it is.
+        let has_just_failed = vitals.has_failed_to_serve() && vitals.has_made_way();
+        let relieves = (plight.lacks_workers || !has_just_failed)
+            && fitness().await.is_some_and(|it| it.relieves(&plight));
         (heard, streak) = (Instant::now(), if relieves { streak + 1 } else { 0 });
         vitals.is_no_relief.store(!relieves, Relaxed);
         let doublings =

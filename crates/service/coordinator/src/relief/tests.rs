@@ -54,7 +54,15 @@ fn with_cpu(share: f64, used: f64, cores: f64) -> Fitness {
 
 /// After how many seconds the leader makes way, if within an hour. `standby` is given the second.
 async fn handover(leader: Fitness, standby: impl Fn(u64) -> Fitness) -> Option<u64> {
-    let (store, vitals, began) = (Notices::default(), Vitals::default(), Instant::now());
+    handover_to(Vitals::default(), leader, standby).await
+}
+
+async fn handover_to(
+    vitals: Vitals,
+    leader: Fitness,
+    standby: impl Fn(u64) -> Fitness,
+) -> Option<u64> {
+    let (store, began) = (Notices::default(), Instant::now());
     store.bid(OFFER, encode(&(6u64, 8u64))).await.unwrap();
     let plight = Plight { fitness: leader, lacks_workers: leader.workers == 0 };
     let plights = stream::repeat(()).then(async |()| {
@@ -100,4 +108,20 @@ async fn leadership_does_not_go_round_among_equal_machines() {
 #[tokio::test(start_paused = true)]
 async fn logins_at_a_standby_unseat_no_leader_that_serves() {
     assert_eq!(handover(SOUND, |_| Fitness { workers: 10_000, ..SOUND }).await, None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_that_has_just_failed_as_leader_relieves_only_a_leader_without_workers() {
+    for (leader, after) in
+        [(Fitness { workers: 0, ..SOUND }, 8..9), (Fitness { unread_cells: 1, ..SOUND }, 600..610)]
+    {
+        let vitals = Vitals::default();
+        let is_unreachable = async || {
+            sleep(PERIOD).await;
+            true
+        };
+        vitals.endure(is_unreachable).await;
+        let seconds = handover_to(vitals, leader, |_| SOUND).await.unwrap();
+        assert!(after.contains(&seconds), "{seconds}");
+    }
 }
