@@ -96,3 +96,44 @@ async fn circuits_with_too_many_public_inputs_or_a_gate_that_binds_nothing_are_r
     }
     service.folder.run(2, "keygen --srs srs --circuit refused --out keys");
 }
+
+fn bytes_in(folder: &std::path::Path) -> u64 {
+    let size =
+        |it: std::fs::DirEntry| bytes_in(&it.path()) + it.metadata().map_or(0, |it| it.len());
+    std::fs::read_dir(folder).into_iter().flatten().flatten().map(size).sum()
+}
+
+/// Submits these statements under a quota of 1 MiB. Returns whether the folder passed three.
+async fn outgrows_the_quota(
+    service: &Service,
+    folder: &str,
+    statements: impl Iterator<Item = u64>,
+) -> bool {
+    for (batch, statement) in (0..).zip(statements) {
+        service.submit(batch, statement).await.unwrap();
+        service.settled(batch).await;
+        if bytes_in(&service.disk(folder)) > 3 << 20 {
+            return true;
+        }
+    }
+    false
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn a_tenant_that_repeats_one_statement_cannot_fill_the_bucket() {
+    let service = Service::start(Shape { flags: "--storage-quota-mib 1", ..SMALL }).await;
+    let fills = outgrows_the_quota(&service, "blobs/archive", std::iter::repeat_n(0, 3000)).await;
+    assert!(!fills, "known issue: its archive has no bound");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn nor_can_strangers_who_sign_junk_under_open_admission() {
+    let service =
+        Service::start(Shape { flags: "--storage-quota-mib 1", log_chunk: 9, ..SMALL }).await;
+    let swarm = ["--swarm", "throwaway", "--members", "4"].map(String::from);
+    service.cluster.fleet.add(vec![shardproof_lab::cluster::Role::Rogue(swarm.into())]).unwrap();
+    let fills = outgrows_the_quota(&service, "blobs/evidence", 0..1000).await;
+    assert!(!fills, "known issue: the evidence against them has no bound");
+}
