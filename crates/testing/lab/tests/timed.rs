@@ -68,8 +68,9 @@ fn a_seed_fixes_every_latency() {
 
 #[test]
 fn a_clean_fleet_is_steady_and_hedges_little() {
-    for figures in hold_on_both_fleets((Scenario::Clean, 1.2, 0.0)) {
-        assert!(figures.work <= 1.03, "{figures:?}");
+    for (seed, fleet) in (0..4).flat_map(|seed| [(seed, SMALL), (seed, FULL)]) {
+        let figures = hold((Scenario::Clean, 1.2, 0.0), &format!("{fleet} --seed {seed}"));
+        assert!(figures.waste <= 0.02, "{figures:?}");
     }
 }
 
