@@ -59,10 +59,14 @@ impl Model {
         1 << (self.log_chunk - LOG_CHUNK)
     }
 
+    pub fn key_bytes(self) -> u64 {
+        KEY_BYTES_A_ROW << self.log_chunk
+    }
+
     pub fn rescale(self, workload: &mut Workload) {
         workload.chunk_rows *= self.scale();
         workload.steps.iter_mut().for_each(|step| step.estimate *= self.scale());
-        let large = |key: &Key| Key { bytes: KEY_BYTES_A_ROW << self.log_chunk, ..*key };
+        let large = |key: &Key| Key { bytes: self.key_bytes(), ..*key };
         let chunks = workload.keys.chunks.iter().map(|keys| keys.iter().map(large).collect());
         workload.keys.chunks = chunks.collect();
     }
@@ -98,7 +102,7 @@ impl Model {
 
     /// The time for which a key fills the store's link.
     pub fn serving_a_key(self) -> Time {
-        let bytes = if self.has_unlimited_store { 0 } else { KEY_BYTES_A_ROW << self.log_chunk };
+        let bytes = if self.has_unlimited_store { 0 } else { self.key_bytes() };
         bytes * SECOND / (STORE_BYTES_PER_S * self.chunks)
     }
 
