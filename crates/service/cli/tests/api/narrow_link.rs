@@ -1,4 +1,6 @@
-//! Uploads over a link that is slower than everything else.
+//! A link that is slower than everything else.
+
+mod to_the_bucket;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
