@@ -1,0 +1,24 @@
+# Many tenants together could kill the leader
+
+**Found by** an independent reading of the limits.
+
+**How it showed.** A coordinator ran under `prlimit --data` of 4 GiB. 99 tenants each sent 100 MiB of a calculator, which is within their limits. It aborted for lack of memory.
+
+**Cause.** Each bound was for one tenant, and none knew the machine. Keys could take 18 GiB, and calculators 8.
+
+**Fix.**
+
+| memory | for all tenants |
+|---|---|
+| Each of six kinds that calls hold | A sixteenth of the machine, and at least three tenants' worth. Each tenant keeps 4 MiB of its own. |
+| Tenants' own slicing threads | Eight at once. |
+| Their own rooms for small calculations | Half of `--calculator-memory-mib`, whose default is now at most half of the machine. |
+| Making keys | A third of the machine, and a sixth for the side lane. A larger step runs alone. One that exceeds the whole machine is refused. |
+
+We did not build one pool for all kinds. A call can hold one kind while it waits for another, so that could deadlock.
+
+**Cost.** Tenants who fill a pool with slow calls make others' large calls wait, or their large answers get `queue_full`. With 16 GiB that takes eight tenants.
+
+**What is left.** Cut keys, the names of slices and carried values are still bounded only for each tenant. They cannot wait, so a total would refuse honest work.
+
+**Tests.** `a_thousand_tenants_fill_only_the_pool_…`, `a_hundred_tenants_take_half_as_much_again_…` and `a_small_machine_takes_one_large_step_at_a_time_…` in `api`, and `a_hundred_shares_add_only_a_few_threads` in `slicing`.
