@@ -98,8 +98,10 @@ pub struct Allowances {
 impl Allowances {
     /// Each has a share of this slicer, and of a machine with so much memory.
     pub fn new(slicer: Slicer, machine_bytes: u64) -> Self {
-        let pools = std::array::from_fn(|_| Pool::new(MEMORY_BYTES, machine_bytes));
-        let calculators = Pool::new(shardproof_calculator::MAX_BYTES, machine_bytes);
+        // A caller can hold transfers, answers and calculators for as long as it likes. So those
+        // pools are full only when the machine is in danger.
+        let pools = [4, 16, 16, 16, 4].map(|part| Pool::new(MEMORY_BYTES, machine_bytes / part));
+        let calculators = Pool::new(shardproof_calculator::MAX_BYTES, machine_bytes / 4);
         Self { slicer, pools, calculators, all: Mutex::default() }
     }
 

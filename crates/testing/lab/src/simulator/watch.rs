@@ -13,7 +13,6 @@ use std::time::Duration;
 use shardproof_circuit::Digest;
 use shardproof_coordinator::host::Instruments;
 use shardproof_coordinator::records::{JobRecord, Stage, decode};
-use shardproof_protocol::Address;
 use shardproof_scheduler::{Acceptable, Books, Open, Overdue, Scheduler, Workload};
 use shardproof_store::Write;
 

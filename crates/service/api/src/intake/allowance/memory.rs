@@ -18,9 +18,9 @@ pub struct Pool {
 }
 
 impl Pool {
-    /// A sixteenth of the machine's memory. But a tenant and its spans always leave room for another.
-    pub fn new(each: u64, machine_bytes: u64) -> Self {
-        Self { all: Semaphore::new((machine_bytes / 16).max(3 * each) as usize).into(), each }
+    /// Of so many `bytes`. But a tenant and its spans always leave room for another.
+    pub fn new(each: u64, bytes: u64) -> Self {
+        Self { all: Semaphore::new(bytes.max(3 * each) as usize).into(), each }
     }
 
     /// For one more tenant.
@@ -71,7 +71,7 @@ impl Memory {
 
 #[test]
 fn a_thousand_tenants_fill_only_the_pool_and_keep_no_small_call_waiting() {
-    let pool = Pool::new(128 << 20, 16 << 30);
+    let pool = Pool::new(128 << 20, 1 << 30);
     let mut held = Vec::from_iter((0..1000).filter_map(|_| pool.share().try_take(128 << 20)));
     let alice = pool.share();
     assert_eq!(held.len(), 8);
