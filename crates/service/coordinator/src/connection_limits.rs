@@ -27,6 +27,7 @@ pub struct Limits {
 struct Connection {
     evicted: CancellationToken,
     protected_until: Instant,
+    expiry: Option<u64>,
     heard: Arc<Mutex<Instant>>,
 }
 
@@ -68,8 +69,12 @@ impl<Member: Ord> Limiter<Member> {
         let (number, network, evicted) = (*arrivals, network(peer), CancellationToken::new());
         let now = Instant::now();
         let heard = Arc::new(Mutex::new(now));
-        let connection =
-            Connection { evicted: evicted.clone(), protected_until: now, heard: heard.clone() };
+        let connection = Connection {
+            evicted: evicted.clone(),
+            protected_until: now,
+            expiry: None,
+            heard: heard.clone(),
+        };
         strangers.entry(network).or_default().insert(number, connection);
         if strangers.values().map(BTreeMap::len).sum::<usize>() > limits.strangers {
             let oldest = strangers.iter().filter_map(|(&network, own)| {
@@ -90,11 +95,17 @@ impl<Member: Ord> Limiter<Member> {
         }
     }
 
-    /// How many are logged in, and have been [heard](Pass::hear) `within` so long.
-    pub fn members(&self, within: Duration) -> usize {
+    /// The members who have been [heard](Pass::hear) `within` so long, with their tickets' expiries.
+    pub fn members(&self, within: Duration) -> BTreeMap<Member, Option<u64>>
+    where
+        Member: Clone,
+    {
         let is_heard =
-            |it: &Connection| it.heard.lock().expect("no holder panics").elapsed() < within;
-        self.inside().members.values().filter(|own| own.values().any(is_heard)).count()
+            |it: &&Connection| it.heard.lock().expect("no holder panics").elapsed() < within;
+        let heard = |(member, own): (&Member, &BTreeMap<_, Connection>)| {
+            Some((member.clone(), own.values().filter(is_heard).map(|it| it.expiry).max()?))
+        };
+        self.inside().members.iter().filter_map(heard).collect()
     }
 
     fn inside(&self) -> MutexGuard<'_, Inside<Member>> {
@@ -142,10 +153,19 @@ impl<Member: Ord + Clone> Pass<Member> {
 
     /// No newcomer takes this member's place for `time`, counted from now.
     pub fn protect(&self, time: Duration) {
+        self.change(|it| it.protected_until = Instant::now() + time);
+    }
+
+    /// That of the ticket with which this member has logged in.
+    pub fn note_expiry(&self, expiry: Option<u64>) {
+        self.change(|it| it.expiry = expiry);
+    }
+
+    fn change(&self, change: impl FnOnce(&mut Connection)) {
         let members = &mut self.limiter.inside().members;
         let own = self.member.get().and_then(|member| members.get_mut(member));
         if let Some(connection) = own.and_then(|own| own.get_mut(&self.number)) {
-            connection.protected_until = Instant::now() + time;
+            change(connection);
         }
     }
 }

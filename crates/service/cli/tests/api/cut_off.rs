@@ -183,14 +183,12 @@ async fn workers_that_no_coordinator_hears_cause_no_election() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_standby_relieves_no_leader_while_its_own_disk_is_full() {
+async fn a_standby_with_a_full_disk_still_relieves_a_leader_without_workers() {
     let service = Service::start(Shape { coordinators: 2, cuttable: true, ..SMALL }).await;
-    let (first, (leader, standby)) = (epoch(&service.cluster).await, pair(&service.cluster).await);
-    limit_files(&standby.process, "0");
+    let (leader, standby) = pair(&service.cluster).await;
+    // Too little room to lead for long, and enough for this job.
+    limit_files(&standby.process, "8000000");
     leader.from_workers.as_ref().unwrap().cut(Cut::Both);
     service.submit(0, 0).await.unwrap();
-    tokio::time::sleep(2 * LONG_ENOUGH).await;
-    assert_eq!(epoch(&service.cluster).await, first);
-    limit_files(&standby.process, "unlimited");
     service.proved(0, 0).await;
 }

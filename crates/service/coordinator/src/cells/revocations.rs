@@ -4,14 +4,15 @@
 //! coordinator also keeps a copy on its own disk, and gives it to each of its terms. So a restore
 //! from an earlier backup lets no revoked worker in again.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::Path;
 use std::sync::Arc;
 
 use futures::future::select_ok;
-use shardproof_protocol::Admitted;
 use shardproof_protocol::api::{ApiError, Revocation};
+use shardproof_protocol::{Address, Admitted};
 use tempfile::NamedTempFile;
 
 use super::{Cells, board::Register, patiently};
@@ -53,10 +54,18 @@ impl Cells {
 
     /// Whether any cell has posted this worker's ban, or the revocation of its ticket.
     pub(crate) fn bars(&self, Admitted { worker, until }: Admitted) -> bool {
-        (0..self.count()).filter_map(|cell| self.register(cell)).any(|register| {
-            until.is_some_and(|expires| is_revoked(&register.revoked, worker, expires))
-                || register.convicts.iter().any(|it| it.worker() == worker)
-        })
+        self.count_welcome([(worker, until)].into()) == 0
+    }
+
+    /// How many of these workers, each with its ticket's expiry, are not barred so.
+    pub(crate) fn count_welcome(&self, mut workers: BTreeMap<Address, Option<u64>>) -> usize {
+        for register in (0..self.count()).filter_map(|cell| self.register(cell)) {
+            workers.retain(|&worker, until| {
+                !until.is_some_and(|it| is_revoked(&register.revoked, worker, it))
+            });
+            register.convicts.iter().for_each(|it| _ = workers.remove(&it.worker()));
+        }
+        workers.len()
     }
 
     /// Gives a new term those that this coordinator has kept, and keeps those of its stores.

@@ -23,6 +23,9 @@ const PERIODS_A_BID: u64 = 6;
 /// Twice the time between a candidate's looks at the lease.
 const DEFERENCE: Duration = Duration::from_millis(200);
 const MOST_DEFERENCES: u32 = 3;
+/// After so many bids in vain, a coordinator bids only once in so many times. Meanwhile it stands
+/// back in elections, so that it takes neither the place of a sound bid nor the cell that wins.
+const VAIN_BIDS: u64 = 8;
 
 #[derive(Serialize, Deserialize)]
 struct Bid {
@@ -38,6 +41,7 @@ struct Bid {
 impl Cells {
     pub(super) async fn spread(&self) -> ! {
         let (mut periods, mut bids) = (0, BTreeMap::new());
+        let (mut vain, mut counts) = (0u64, (0, 0));
         loop {
             sleep(PERIOD).await;
             periods += 1;
@@ -53,8 +57,11 @@ impl Cells {
             let lighter = others.values().filter(|theirs| theirs.len() < led.len()).count();
             // A coordinator that leads nothing is known to nobody, and may always be there.
             let rank = (lighter + usize::from(!led.is_empty())) as u32;
+            // A bid is taken within two turns.
+            let is_refused = vain > VAIN_BIDS && vain % VAIN_BIDS >= 2;
             for node in &nodes {
                 let is_unfit = nodes.len() > 1 && node.has_made_way()
+                    || is_refused
                     || node.vitals.is_no_relief.load(Relaxed);
                 node.metadata.defer(deference(rank, is_unfit, !node.could_lead_at_once()));
             }
@@ -62,7 +69,11 @@ impl Cells {
                 continue;
             }
             let heaviest = others.into_values().max_by_key(Vec::len).unwrap_or_default();
-            if heaviest.len() >= led.len() + 2
+            let is_uneven = heaviest.len() >= led.len() + 2;
+            let before = std::mem::replace(&mut counts, (heaviest.len(), led.len()));
+            vain = if is_uneven && before == counts { vain + 1 } else { 0 };
+            if is_uneven
+                && (vain < VAIN_BIDS || vain.is_multiple_of(VAIN_BIDS))
                 && !nodes.iter().any(|node| node.vitals.has_a_handicap())
                 && let Some(node) = heaviest.into_iter().rfind(|node| node.could_lead_at_once())
             {

@@ -58,7 +58,9 @@ pub async fn serve(
 async fn follow(shared: &Shared, cells: &Cells, node: &Node, announce: Announce) -> Infallible {
     let count_workers = async {
         loop {
-            node.vitals.workers.store(shared.limiter.members(SILENCE), Relaxed);
+            node.vitals
+                .workers
+                .store(cells.count_welcome(shared.limiter.members(SILENCE)), Relaxed);
             tokio::time::sleep(SILENCE / 8).await;
         }
     };

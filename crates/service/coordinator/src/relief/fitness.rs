@@ -33,13 +33,17 @@ impl Plight {
 
 impl Fitness {
     /// Whether it can do something that the leader cannot, and all that the leader can. A lack of
-    /// CPU only slows a cell, so that is no bar to relieving a leader that stands still.
-    pub fn relieves(&self, Plight { fitness: leader, lacks_workers }: &Plight) -> bool {
+    /// CPU only slows a cell, so that is no bar to relieving a leader that stands still. And a
+    /// leader without workers proves nothing, so any standby that has them is better.
+    pub fn relieves(&self, plight @ Plight { fitness: leader, .. }: &Plight) -> bool {
         let is_no_worse =
             self.unread_cells & !leader.unread_cells == 0 && 2 * self.workers >= leader.workers;
-        is_no_worse
-            && (self.unread_cells != leader.unread_cells
-                || *lacks_workers && self.workers > 2 * leader.workers
-                || self.cpu.relieves(&leader.cpu))
+        let is_better = self.unread_cells != leader.unread_cells || self.cpu.relieves(&leader.cpu);
+        self.has_its_workers(plight) || (is_no_worse && is_better)
+    }
+
+    /// Whether it hears the workers that the leader lacks.
+    pub fn has_its_workers(&self, plight: &Plight) -> bool {
+        plight.lacks_workers && self.workers > 2 * plight.fitness.workers
     }
 }

@@ -65,7 +65,7 @@ pub async fn take_part(node: &Node) -> Infallible {
         } else {
             Cpu::measure(&*node.shop.host).await
         };
-        (has_bucket && !vitals.disk_full.load(Relaxed)).then_some(fitness(cpu))
+        has_bucket.then_some(fitness(cpu))
     };
     loop {
         let leader = tokio::select! {
@@ -153,10 +153,12 @@ async fn answer<F: Future<Output = Option<Fitness>>>(
             continue;
         };
         vitals.hears_pleas.store(true, Relaxed);
-        // It may serve nobody again, so it takes only a cell that proves nothing as it is.
-        let has_just_failed = vitals.has_failed_to_serve() && vitals.has_made_way();
-        let relieves = (plight.lacks_workers || !has_just_failed)
-            && fitness().await.is_some_and(|it| it.relieves(&plight));
+        // One that may well fail takes only a cell that proves nothing as it is.
+        let may_fail = vitals.disk_full.load(Relaxed)
+            || (vitals.has_failed_to_serve() && vitals.has_made_way());
+        let relieves =
+            |it: Fitness| if may_fail { it.has_its_workers(&plight) } else { it.relieves(&plight) };
+        let relieves = fitness().await.is_some_and(relieves);
         (heard, streak) = (Instant::now(), if relieves { streak + 1 } else { 0 });
         vitals.is_no_relief.store(!relieves, Relaxed);
         let doublings =

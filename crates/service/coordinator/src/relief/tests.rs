@@ -86,7 +86,7 @@ async fn a_leader_makes_way_for_a_standby_that_can_serve_and_not_for_its_equal()
         assert_eq!(handover(leader, |_| leader).await, None, "{leader:?}");
     }
     assert_eq!(handover(deserted, |_| with_cpu(0.1, 0.1, 1.0)).await, Some(8));
-    assert_eq!(handover(deserted, |_| cut_off).await, None);
+    assert_eq!(handover(deserted, |_| cut_off).await, Some(8));
     assert_eq!(handover(cut_off, |_| deserted).await, None);
     assert_eq!(handover(cut_off, |_| Fitness { unread_cells: 4, ..SOUND }).await, None);
 }
@@ -123,5 +123,16 @@ async fn one_that_has_just_failed_as_leader_relieves_only_a_leader_without_worke
         vitals.endure(is_unreachable).await;
         let seconds = handover_to(vitals, leader, |_| SOUND).await.unwrap();
         assert!(after.contains(&seconds), "{seconds}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn so_does_one_with_a_full_disk() {
+    let (deserted, cut_off) =
+        (Fitness { workers: 0, ..SOUND }, Fitness { unread_cells: 1, ..SOUND });
+    for (leader, after) in [(deserted, Some(8)), (cut_off, None), (with_cpu(0.1, 0.4, 1.0), None)] {
+        let vitals = Vitals::default();
+        vitals.disk_full.store(true, Relaxed);
+        assert_eq!(handover_to(vitals, leader, |_| SOUND).await, after);
     }
 }
