@@ -8,6 +8,8 @@ In another run a leader had made way four times for a link that then healed. Whe
 **Cause.** A leader handed a cell to any coordinator that led two fewer. And patience with a handicap doubled, with no limit, at each step-down for any reason.
 
 **Fix.** A bid now has the bidder's URL and its count of workers. The leader takes it only if it can connect there, and the bidder hears at least half as many workers. One that has failed as a leader makes no bid for an hour.
+For ten minutes it also relieves only a leader without workers.
+A handover is an open election, and all bids share one notice. So a coordinator whose last eight bids were refused bids only once in eight turns, and stands back between them.
 Patience doubles only for a handicap of its own kind, and stops at 32 s.
 
 **Cost.** Leadership does not spread among coordinators that cannot reach each other, or to one of an earlier version. Coordinators that all have full disks take turns of 32 s.

@@ -10,15 +10,15 @@
 
 | memory | for all tenants |
 |---|---|
-| Each of six kinds that calls hold | A sixteenth of the machine, and at least three tenants' worth. Each tenant keeps 4 MiB of its own. |
+| Each of six kinds that calls hold | A quarter of the machine for the three whose pace a caller sets, a sixteenth for the rest, and at least three tenants' worth. Each tenant keeps 4 MiB of its own. |
 | Tenants' own slicing threads | Eight at once. |
 | Their own rooms for small calculations | Half of `--calculator-memory-mib`, whose default is now at most half of the machine. |
 | Making keys | A third of the machine, and a sixth for the side lane. A larger step runs alone. One that exceeds the whole machine is refused. |
 
 We did not build one pool for all kinds. A call can hold one kind while it waits for another, so that could deadlock.
 
-**Cost.** Tenants who fill a pool with slow calls make others' large calls wait, or their large answers get `queue_full`. With 16 GiB that takes eight tenants.
+**Cost.** Tenants who fill a pool with slow calls make others' large calls wait, or their large answers get `queue_full`. With 8 GiB that takes 16 tenants. A reviewer showed that four were enough when each pool had a sixteenth.
 
-**What is left.** Cut keys, the names of slices and carried values are still bounded only for each tenant. They cannot wait, so a total would refuse honest work.
+**What is left.** Enough tenants who fill all six pools at once can still exhaust the machine. Cut keys, the names of slices and carried values are still bounded only for each tenant. They cannot wait, so a total would refuse honest work.
 
 **Tests.** `a_thousand_tenants_fill_only_the_pool_…`, `a_hundred_tenants_take_half_as_much_again_…` and `a_small_machine_takes_one_large_step_at_a_time_…` in `api`, and `a_hundred_shares_add_only_a_few_threads` in `slicing`.
