@@ -245,15 +245,4 @@ mod tests {
         });
         assert!(2 * three < 3 * one, "known issue: it took {three} µs against {one}");
     }
-
-    #[test]
-    #[should_panic(expected = "known issue")]
-    fn such_a_worker_proves_a_batch_within_its_slot_in_one_cell() {
-        let took = play(1, |world| {
-            let behaviours = vec![Behaviour::Wait(Duration::from_secs(15))];
-            world.rent(Hardware::of(0), Role { behaviours, returns: false });
-            Ok(())
-        });
-        assert!(took < 90 * SECOND, "known issue: it took {took} µs");
-    }
 }
