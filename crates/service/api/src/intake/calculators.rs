@@ -305,7 +305,7 @@ mod tests {
             let room = all.room(&share, 1, |_| RESERVED_BYTES, FIRST_TURN);
             tokio::time::timeout(FIRST_TURN / 2, room).await
         };
-        let rooms = futures::future::join_all((0..100).map(|it| room(it))).await;
+        let rooms = futures::future::join_all((0..100).map(room)).await;
         assert_eq!(rooms.iter().flatten().count(), 16 + 8);
     }
 
