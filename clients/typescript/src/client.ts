@@ -70,7 +70,7 @@ export class Client {
     while (circuit.state !== "ready") {
       const now = await this.call<Registration>("GET", `/v1/circuits/${circuit.id}`, this.#poll).catch((error) => {
         // A new leader does not know the circuit, and needs the file again.
-        if (!(error instanceof Refused && error.code === "not_found")) throw error;
+        if (!(error instanceof Refused && error.code === "not_found") || sends === MAX_SENDS) throw error;
       });
       // It may have been another caller's registration. The answer to a send is for our options.
       if (now && (now.state !== "ready" || isAsAsked(now))) {
