@@ -22,6 +22,8 @@
 
 **Cost.** Nothing while no key is damaged. The order is the one for slices, so no message changed. A worker of an earlier build answers that it has nothing.
 
+**Two gaps in our first version,** both found by an independent test of it. A new leader had no holders yet, so it failed the job at once. It now gives an earlier leader's workers 10 s to return. And an audit reported only one of the keys that it missed, so it was repeated for each. It now has all of them recalled.
+
 **Still open.** If no holder hands the key back for a day, the honest signers of a suspect's chunk stay `unchecked`. To pay them later takes a second receipt for the run, which deployed markets would drop.
 
-**Tests.** The first five in the coordinator's `recalls.rs`.
+**Tests.** The first seven in the coordinator's `recalls.rs`.

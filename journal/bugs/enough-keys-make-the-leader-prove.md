@@ -22,7 +22,7 @@ The timed tests of colluders passed before that last rule, and the first thousan
 
 That try steered placement, which the backstop overrides and which that seed's liars control.
 
-**Fix.** No attempt runs on the leader. At its second failure a run closes its *roll*: workers who join later are set aside for it, like convicts, on every path. The roll opens only if nobody on it is left or answers, after a wait that doubles. So each failure takes a key off a list that stops growing once it has an honest worker. Rests after the 32nd attempt bound a run that has only liars.
+**Fix.** No attempt runs on the leader. At its second failure a run closes its *roll*: workers who join later are set aside for it, like convicts, on every path. The roll opens only if nobody on it is left, or a barrier outlasts a wait that doubles. So each failure takes a key off a list that stops growing once it has an honest worker. Rests after the 32nd attempt bound a run that has only liars.
 
 | option | why not |
 |---|---|

@@ -154,13 +154,14 @@ impl Proving {
     }
 
     pub(super) fn audited(&mut self, audit: &Audit, audited: Audited) {
-        let Audited { convictions, clearance, samples, lacks, lost } = audited;
+        let Audited { convictions, clearance, samples, lacks, lost, lost_keys } = audited;
         let &Audit { run, ref journal, ref stand_in, .. } = audit;
         let spent = self.audits.spent(journal, self.now) + samples as Time * price(journal);
         let refilled_at = self.now + spent.min(TIME_TO_REFILL);
         self.audits.refilled_at.insert(journal.record.tenant.clone(), refilled_at);
         self.audits.end(audit);
         self.convict(convictions);
+        lost_keys.into_iter().for_each(|key| self.key_recalls.seek(key, run, self.now));
         let is_lacked = lacks.is_some() && stand_in.is_none() && !audit.is_paid;
         if is_lacked && self.recall_slices(run, lost) {
             return self.audits.enqueue(run);

@@ -10,6 +10,7 @@ use shardproof_protocol::{Address, Id, Recall};
 use super::{
     Event, Proving,
     pieces::Pieces,
+    spares::RETURNING,
     tasks::{Task, Work},
 };
 use crate::{
@@ -33,6 +34,8 @@ pub struct KeyRecalls {
     sought: BTreeMap<Digest, Sought>,
     /// Who last handed a key back. It is asked first for the next.
     last_sender: Option<Address>,
+    /// Until then an earlier leader's workers may come back with a key, so no job fails for one.
+    returning_until: Time,
 }
 
 struct Sought {
@@ -73,6 +76,21 @@ impl Sought {
 }
 
 impl KeyRecalls {
+    pub fn new(now: Time, had_workers: bool) -> Self {
+        Self { returning_until: if had_workers { now + RETURNING } else { now }, ..Self::default() }
+    }
+
+    /// Begins the key's recall, or keeps it going.
+    pub fn seek(&mut self, KeyName { digest, bytes }: KeyName, run: Id, now: Time) {
+        let (wanted, (tasks, asked, senders)) = ((run, now), Default::default());
+        let new = Sought { bytes, wanted, tasks, asked, senders, stage: Stage::Due };
+        let sought = self.sought.entry(digest).or_insert(new);
+        sought.wanted = wanted;
+        if matches!(sought.stage, Stage::Kept(at) if at + BETWEEN_TRIES <= now) {
+            (sought.stage, sought.asked) = (Stage::Due, BTreeSet::new());
+        }
+    }
+
     pub fn left(&mut self, worker: Address) {
         for sought in self.sought.values_mut() {
             sought.asked.remove(&worker);
@@ -85,15 +103,11 @@ impl KeyRecalls {
 
 impl Proving {
     /// The task lacks this key. Returns whether it should wait for a worker to hand that back.
-    pub(super) fn recall_key(&mut self, task: &Task, KeyName { digest, bytes }: KeyName) -> bool {
-        let (wanted, (tasks, asked, senders)) = ((task.run, self.now), Default::default());
-        let new = Sought { bytes, wanted, tasks, asked, senders, stage: Stage::Due };
-        let sought = self.key_recalls.sought.entry(digest).or_insert(new);
-        sought.wanted = wanted;
-        if matches!(sought.stage, Stage::Kept(at) if at + BETWEEN_TRIES <= self.now) {
-            (sought.stage, sought.asked) = (Stage::Due, BTreeSet::new());
-        }
-        let waits = sought.is_awaited() && !self.key_waits.contains_key(&task.number);
+    pub(super) fn recall_key(&mut self, task: &Task, key: KeyName) -> bool {
+        self.key_recalls.seek(key, task.run, self.now);
+        let is_early = self.now < self.key_recalls.returning_until && self.is_asking(task.run);
+        let sought = self.key_recalls.sought.get_mut(&key.digest).expect("it is sought");
+        let waits = (sought.is_awaited() || is_early) && !self.key_waits.contains_key(&task.number);
         sought.tasks.extend(waits.then_some(task.number));
         waits
     }

@@ -202,6 +202,7 @@ impl Proving {
         let ended = ended.map(|(&run, _)| Event::OnceDurable(Next(run, Move::Account)));
         strays.append(&mut verdicts.strays);
         let strays = strays.chunks(MAX_WRITES).map(|keys| keys.iter().cloned().map(Write::Delete));
+        let key_recalls = KeyRecalls::new(now, feed.count > 0 || !journals.is_empty());
         let mut proving = Self {
             rules,
             now,
@@ -223,7 +224,7 @@ impl Proving {
             tasks: BTreeMap::new(),
             tasks_so_far: 0,
             key_waits: BTreeMap::new(),
-            key_recalls: KeyRecalls::default(),
+            key_recalls,
             connected: BTreeSet::new(),
             unread_until: BTreeMap::new(),
             waited,

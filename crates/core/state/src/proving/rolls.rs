@@ -2,7 +2,7 @@
 //!
 //! So at its second failed proof a run closes its *roll*: it asks only the workers who are connected
 //! then. Each later failure takes a liar off the roll. The roll opens to all who have come since
-//! only if those on it do not answer, so once it has an honest worker, the liars run out.
+//! only if those on it are slow with a barrier, so once it has an honest worker, the liars run out.
 
 use std::collections::BTreeSet;
 
@@ -11,7 +11,7 @@ use shardproof_protocol::{Address, Id};
 use super::{Proving, runs::Live};
 use crate::time::{SECOND, Time};
 
-/// How long those on a roll may leave the run with no answer. It doubles whenever the roll opens.
+/// How long those on a roll may take for a barrier. It doubles whenever the roll opens.
 const PATIENCE: (Time, Time) = (2 * SECOND, 32 * SECOND);
 /// Each attempt after so many begins with a rest. That bounds the journal and the replays of a run
 /// that has liars without end, and nobody else.
@@ -23,7 +23,7 @@ pub struct Roll {
     /// Those who are connected, and not listed.
     latecomers: BTreeSet<Address>,
     patience: Time,
-    /// Since when the run has wanted an answer, and has had none.
+    /// Since when the open barrier has wanted answers.
     pub waits_since: Time,
     /// Until then the run asks nothing.
     pub rests_until: Option<Time>,

@@ -218,12 +218,7 @@ impl Proving {
         Answered { run, barrier, chunk, rivals }: Answered,
         reply: Reply,
     ) -> bool {
-        let was_wanted = self.with_run(run, |run| run.replied(barrier, chunk, reply, rivals));
-        let roll = self.runs.get_mut(&run).and_then(|live| live.roll.as_mut());
-        roll.filter(|_| was_wanted == Some(true))
-            .into_iter()
-            .for_each(|it| it.waits_since = self.now);
-        was_wanted.unwrap_or(false)
+        self.with_run(run, |run| run.replied(barrier, chunk, reply, rivals)).unwrap_or(false)
     }
 
     /// The workers cannot answer this chunk's request.
@@ -453,6 +448,7 @@ impl Proving {
     fn save(&mut self, id: Id, record: &Record) -> Saved {
         let (body, blob) = Stored::name_body(id, record);
         let live = self.runs.get_mut(&id).expect("it has just spoken");
+        live.roll.iter_mut().for_each(|roll| roll.waits_since = self.now);
         let acceptance = Acceptance::of(&live.workload.job, &self.journals[&id].record, record);
         (live.is_resumed, live.unsaved) = (false, live.unsaved + usize::from(blob.is_some()));
         blob.into_iter().for_each(|(key, bytes)| self.spawn(id, Work::Put(key, bytes)));

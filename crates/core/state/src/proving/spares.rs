@@ -32,8 +32,8 @@ const PATIENCE: Time = 5 * SECOND;
 const WRITING: Time = 30 * SECOND;
 /// Workers keep a run's slices for at most so long, for an audit that has yet to miss any.
 const HOLDING: Time = 30 * SECOND;
-/// A new leader gives an earlier one's workers so long to come back with slices.
-const RETURNING: Time = 10 * SECOND;
+/// A new leader gives an earlier one's workers so long to come back with slices or keys.
+pub const RETURNING: Time = 10 * SECOND;
 
 #[derive(Default)]
 pub struct Spares {

@@ -201,6 +201,8 @@ pub struct Audited {
     pub lacks: Option<Lack>,
     /// The slices that it could not read.
     pub lost: Vec<Slices>,
+    /// And the keys.
+    pub lost_keys: BTreeSet<KeyName>,
 }
 
 /// Whom an audit lets the receipt pay.

@@ -123,13 +123,13 @@ pub(super) async fn audit(task: &Audit, shop: &Workshop) -> Result<Audited, Setb
         line.is_consistent |= reply.is_some_and(|it| inquiries.covered.contains(&it));
     }
     let mut audited = sample(task, &mut court, lines, &assignment, &queries).await?;
-    let Court { convicts, convictions, mut untried, lost, .. } = court;
+    let Court { convicts, convictions, mut untried, lost, lost_keys, .. } = court;
     untried.retain(|worker, _| !convicts.contains(worker));
     // A true sample in one chunk says nothing of the chunk whose trial is yet to come.
     audited.clearance.passed.retain(|it| !convicts.contains(it) && !untried.contains_key(it));
     audited.lacks = audited.lacks.max(untried.values().copied().max());
     audited.clearance.untried = untried.into_keys().collect();
-    Ok(Audited { convictions, lost: lost.into_values().collect(), ..audited })
+    Ok(Audited { convictions, lost: lost.into_values().collect(), lost_keys, ..audited })
 }
 
 /// Replays one line of each worker. A step is drawn as often as it is dear. If it cannot be

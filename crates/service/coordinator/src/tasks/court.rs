@@ -14,7 +14,7 @@ use crate::{
         Conviction, Places,
         tasks::{Audit, Compute, Lack, Slices},
     },
-    setback::Setback,
+    setback::{KeyName, Setback},
 };
 
 pub struct Court<'a> {
@@ -26,14 +26,15 @@ pub struct Court<'a> {
     pub untried: BTreeMap<Address, Lack>,
     /// The slices that could not be read, by chunk.
     pub lost: BTreeMap<u32, Slices>,
+    pub lost_keys: BTreeSet<KeyName>,
     is_overdue: bool,
 }
 
 impl<'a> Court<'a> {
     pub fn new(shop: &'a Workshop, places: Places, audit: &Audit) -> Self {
         let (convicts, is_overdue) = (audit.liars.clone(), audit.is_overdue);
-        let (convictions, untried, lost) = Default::default();
-        Self { shop, places, convicts, convictions, untried, lost, is_overdue }
+        let (convictions, untried, lost, lost_keys) = Default::default();
+        Self { shop, places, convicts, convictions, untried, lost, lost_keys, is_overdue }
     }
 
     /// Holds a trial of these workers, if there is one to hold.
@@ -151,8 +152,10 @@ impl<'a> Court<'a> {
                     _ => return Err(setback),
                 };
                 tracing::error!("some answers cannot be replayed: {setback}");
-                let lost = compute.slices().filter(|_| lack == Lack::Slice);
-                self.lost.extend(lost.map(|it| (it.chunk, it)));
+                match lack {
+                    Lack::Key(key) => self.lost_keys.extend([key]),
+                    Lack::Slice => self.lost.extend(compute.slices().map(|it| (it.chunk, it))),
+                }
                 Ok(Err(lack))
             }
         }

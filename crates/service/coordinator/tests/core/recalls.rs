@@ -44,6 +44,31 @@ async fn a_lie_fails_no_job_while_one_worker_hands_the_damaged_key_back() {
 }
 
 #[tokio::test]
+async fn nor_under_a_new_leader_whose_workers_are_yet_to_come_back() {
+    let mut service = with_damaged_shards(|_, piece| Some(piece)).await;
+    (0..4).for_each(|worker| service.join(worker));
+    service.holds = is_replay;
+    service.run(2 * SECOND, first_lies).await;
+    service.change_leader();
+    service.run(3 * SECOND, first_lies).await;
+    (0..4).for_each(|worker| service.join(worker));
+    service.run(5 * SECOND, first_lies).await;
+    assert!(service.is_proved() && service.faulty() == 1);
+}
+
+#[tokio::test]
+async fn one_audit_has_every_key_recalled_that_it_missed() {
+    let mut service = with_damaged_shards(|_, piece| Some(piece)).await;
+    service.join(0);
+    service.run(SECOND, only_wires).await;
+    service.holds = |task| matches!(task.work, Work::AwaitKey(_));
+    service.cancel().await;
+    for shard in &service.cut.shards {
+        assert!(service.shop.key(Digest::of(shard)).await.is_ok());
+    }
+}
+
+#[tokio::test]
 async fn an_honest_signer_of_the_liars_chunk_that_comes_back_with_the_key_is_paid() {
     for has_new_leader in [false, true] {
         let mut service = with_damaged_shards(|_, piece| Some(piece)).await;

@@ -7,9 +7,9 @@ use shardproof_coordinator::{
     Policy,
     time::{MILLISECOND, SECOND},
 };
-use shardproof_protocol::{Address, Request};
+use shardproof_protocol::{Address, Identity, Reply, Request};
 use shardproof_prover::fixture::Fixture;
-use shardproof_scheduler::Placement;
+use shardproof_scheduler::{Answered, Placement};
 
 use crate::{
     service::{Service, truth},
@@ -89,6 +89,36 @@ async fn one_who_sits_on_the_roll_keeps_no_later_worker_out() {
     siege.service.join(HONEST);
     siege.go_on(40).await;
     assert!(siege.service.is_proved());
+}
+
+#[tokio::test]
+async fn nor_does_one_who_gives_an_answer_a_second() {
+    let mut siege = Siege::start().await;
+    siege.service.join(SITTER);
+    while siege.service.faulty() < 2 {
+        assert!(siege.service.now < 20 * SECOND);
+        siege.go_on(1).await;
+    }
+    let Siege { mut service, favourite, .. } = siege;
+    *favourite.0.lock().unwrap() = address(HONEST);
+    service.join(HONEST);
+    for _ in 0..8 {
+        let open = service.core.proving(|it| {
+            let demand = it.demands().pop()?;
+            let (run, chunk) = (demand.workload.job.run, demand.question?.wanted.first()?.chunk);
+            Some((run, chunk, it.request(run, chunk)))
+        });
+        if let Some((run, chunk, (request, _, barrier))) = open {
+            let basis = service.cut.basis(chunk);
+            let answer = service.cut.chunk(chunk).answer(&request.query, Some(&basis)).to_bytes();
+            let reply =
+                Reply::sign(&Identity::from_seed([SITTER; 32]), request.digest(), answer.into());
+            let answered = Answered { run, barrier, chunk, rivals: Default::default() };
+            service.core.proving(|it| it.replied(answered, reply));
+        }
+        service.run(SECOND, script).await;
+    }
+    assert!(service.is_proved());
 }
 
 #[tokio::test]
