@@ -50,3 +50,62 @@ A fault test may be replaced only by one as strict. This independent review comp
 | `a_lost_bucket_gets_back_what_was_archived_…` | 6b9cf0f1 | The feed has five entries: the first is the same receipt, and the second a signed stand-in. | Rightly changed: it demanded that the feed stop at a lost receipt, which was the bug. The last three entries are only counted. |
 | Two tests of `lots/leaders_part.rs` | fde7908d | They set the calculator by a plain call, which must give 200. | As strict. `uploads/leftovers.rs` still uses the client's call. |
 | `no_cell_is_added_on_a_bucket_…` | ad8509a4 | The other service has a record, and this one is restored first. Two refusals are demanded. | Stricter after a restore. Slightly **looser** in its setup: it no longer tries a service that was never restored, or a bucket that was only founded. Keep that case too. |
+
+## From 423fa56c to 5725c0ee
+
+Two more independent readers did the same. Their rows replace earlier ones about the same test.
+
+| test | commit | change | verdict |
+|---|---|---|---|
+| P62, its row and its check | 4e615922, 79b754fc | Nothing may be lost with etcd, verdicts included. | Stricter. |
+| P73, its row | 4e615922 | The 2 GiB are for the check's circuits. | As strict: the check is the same. |
+| P14 for spans | 69c252c2, 83a81cd3 | A call that a restore set aside may explain a span's failure, but only if its statement is seen afterwards. | Rightly changed. It was looser until the second commit. |
+| The staged faults | 5bda8f47 | A starved leader is added, with P142. | Stricter. |
+| `no_cell_is_added_on_a_bucket_…` (*earlier*) | 3d7c80a4 | It again tries a service that was never restored, on a bucket that was only founded. | As strict as at first, and stricter after a restore. |
+| The liar in `crash_points.rs` (*earlier*) | fe445cfd | Each batch has exactly one, and no point is tried again. | As strict as at first. |
+| Allowances under strain (*earlier*) | 83d4b9c9 | The scheduler no longer reports an eighth of the age. | As strict as at first. |
+| `narrow_link.rs` (*earlier*) | bf36c72c | A new case has three coordinators and stores that sync. | Better, but still **looser**: any submission of 6 s passes, though slicing on a busy machine may have taken that time. Excuse only a direct PUT that timed out. |
+| Laggards, in `simulator/watch.rs` (*earlier*) | 1d778187 | The check has its own clock and allowances. A laggard counts only if the messages show an overrun download. | Stricter in its clock. Still slightly **looser** in one case: a request that is lost with its connection bears out an excuse until its keys are reported. Let it expire in `Wire`. |
+| The simulator's count of receipts (*earlier*) | b4d1368e | `relapsers` demands one circuit, one spell of damage, and a key of that worker's chunks. The runs need not be its first two. | Rightly changed. A worker still excuses only one run. |
+| `so_do_those_of_real_workers` (*earlier*) | none | It passes if no blow lands. | Still slightly **looser**. Demand a blow. |
+| P42, and the bound of `B + 2` in both checkers | c6bed220 | The bound is gone. Each failed attempt still needs a convict, and each job must end. | Rightly changed: the leader's own proof enforced that bound, against P79. But the row is weaker in attempts, and neither checker counts them against the roll. `core/rolls.rs` does. |
+| The simulator's `at_the_bound` | c6bed220 | Some job must be spoiled three times, in place of reaching the bound. | Rightly changed. Seeds, colluders and time limits stand. |
+| `no_number_of_keys_makes_…` | c6bed220, 3961abc3 | An expected failure became a real test, with 10 and 20 keys. It bounds the leader's answers, reads and cost for each key. | Rightly changed. Its measure was looser until the second commit. |
+| `false_openings_alone_cost_…` | c6bed220, 3961abc3 | Now `each_attempt_that_false_openings_spoil_costs_a_key`. Attempts and convicts are exact again. | As strict. |
+| `however_often_one_barrier_is_wrong_…` | c6bed220 | One replay, in place of nearly all. | Rightly changed: it demanded the bug. |
+| `liars_that_always_come_back_…`, `what_blame_has_settled_…` | c6bed220 | The lies end after 12 and 10 attempts. | Rightly changed. `core/rolls.rs` has liars without end. |
+| The rigs' recalls | c6bed220 | Workers hand back keys too. | As strict. |
+| `slow_marks_hold_back_keys_…` | 83d4b9c9, ff831dd6 | The ratio counts only downloads from the bucket, and all are limited to 24. A new test has a real leader's slow marks turn URLs into vouchers. | Rightly changed. It was looser until the second commit. |
+| The leader that no worker reaches, in `simulator/cells.rs` | 83d4b9c9 | It must stay until a standby hears workers, and then go. The test starts `take_part` and sets that count itself. | Stricter in what it asserts. The seeds are **looser**: they ran the two rules that were removed, and do not run their replacement. Start `take_part` in every simulated coordinator. |
+| `it_is_deserted_only_once_…` | 83d4b9c9 | Removed with its rule. A new test demands no election under a silent fleet. | Rightly changed. |
+| `a_handicap_that_recurs_…` | 83d4b9c9 | Patience stops at 32 s, and a relief does not add to it. | Stricter. |
+| `workers_who_fetch_nothing_keep_no_job_…`, `so_it_is_if_batches_have_no_proofs_…`, `the_first_batch_is_let_in_…` | 83d4b9c9, 72a24b30 | Expected failures became real tests. | Stricter. |
+| `a_tenants_uploads_are_bounded_…` | 72a24b30 | It counts uploads that answer for slices. | Rightly changed. The numbers stand, and the next test bounds the other uploads. |
+| The clients' faults, `leftovers.rs`, `cells/homes.rs`, `format.rs`, `a_tenant_is_held_back_…` | several | Shared setups, and more cases. | As strict, or stricter. |
+| "At most 4 KiB", in api.md | 4e615922 | Put back. | **Untrue** by four bytes: " ..." is added after the cut. |
+| "Spends no gas on that one", in relay.md and P134 | 4e615922 | Put back. | **Untrue** if another poster takes the place after the post was sent: it is mined, and fails. Say that no post is sent once the cause shows. |
+| "With wrong numbers, the relay posts nothing" | 4e615922 | Put back. | Tested only for numbers that are too high. Otherwise it rests on the root, which tells nothing about a batch that leaves it unchanged. |
+| The other sentences that were put back | 4e615922 | | Nothing was found against them. Their constants agree, and the tests that `weakened-promises.md` names exist. |
+| P120, P132, P135 | 4e615922, 83a81cd3 | New rows, which have exceptions. | Each now has its †. |
+| P121 | 4e615922, 83a81cd3 | New row. | It now says that no test wipes a judge's disk. None that it names wipes a worker's either. |
+| P123, P128, P140 | 4e615922, 83a81cd3 | New rows. | They now name their tests, and P140 says that those try only some limits. |
+| The rest of P120 to P141 | 4e615922 | New rows. | Their files have tests of those promises. P127's page and fuzzers were not read. |
+| `spans_that_come_one_at_a_time_…` | cf749a17 | It counts over another tenant's jobs 3 to 22, in place of 1 to 20. | Rightly changed: it counted a head start that comes once. The bounds stand. |
+| `both_laws_hold_in_every_order` | 4c360cd3 | Rewritten, with the same events, crashes and laws. It demands 90,000 states, not 10,000. A second test adds archives and restores. | Stricter. Its one new excuse holds only after a restore. |
+| `kept_witnesses_make_way_…` | ea9e1fe9 | Witnesses must also outlast an outage, and refusals with a stored witness between them. | Stricter. |
+| `a_tenant_is_held_back_…`, again | 8973a40e | Each answered skip must move the frontier. | Rightly changed: it demanded the bug. |
+| `a_worker_that_sat_for_an_allowance_…` | 3961abc3 | Those who answer join last. | Rightly changed: the longest waiters are now asked first, so nobody would sit. The assertions stand. |
+| `no_answer_is_safe_from_the_sample`, `an_audit_keeps_one_sample_…` | b4d1368e | Every seed must convict, and every chunk is replayed. An expected failure covers runs that are only sampled. | Stricter. |
+| The checker's `pays_nobody_for_garbage` | b4d1368e | It also checks each paid line of a proved or small run. | Stricter. Damage excuses only the new check. |
+| `endless-attempts`, in `plant-bugs` | 274a422d | It never closes a roll. | Rightly changed: the line that it patched is gone. |
+| `marks/verdict_pages.rs` | 47619384, 3b7b12d1 | The convict of an unread page is `Forbidden`, in place of `Unavailable`. | Stricter for new pages. **Looser** for older ones: their filter still decides who is let in, and these tests no longer reach it. Keep the old case, with a stored filter and no list. |
+| `old_verdicts_leave_…`, `a_leader_that_has_yet_to_read_…` | 3b7b12d1, 55c819d3 | The first expects a list for each page, and bans that outlast it. The second deletes that list first. | Stricter, and as strict. |
+| `Dying`, in `sealed/restoring.rs` | 9e30dc1f | Empty commits do not count. | As strict: it dies at the same writes. A new test covers a lost term at the fence. |
+| `nor_does_one_that_is_emptied_…`, `a_witness_is_heard_after_…` | 9e30dc1f | Expected failures became real tests. The first gives the leader 10 s, and refuses the next too. The second has 520 terms. | Stricter. |
+| `both_stores/observers.rs` | 3b7b12d1 | The standby starts alone, and no longer beside a leader with no disk. Another case skips batches 1 to 5. | As strict in what the standby must remember. Both tests were new in 9e30dc1f. |
+| `a_clean_fleet_is_steady_…` | 07b7dd93 | `waste <= 0.02` on four seeds, in place of `work <= 1.03` on one. | Stricter for hedges. Slightly **looser** otherwise: a needless attempt's new requests count as useful, so only the latency bounds them. Demand one attempt for each job. |
+| `a_leader_makes_way_for_a_standby_…` | f70c9b4a | A standby that cannot read another cell relieves a leader without workers. | Rightly changed: it demanded the bug. |
+| `a_standby_relieves_no_leader_while_its_own_disk_is_full` | f70c9b4a | Turned round: it must relieve a leader without workers. Its files may have 8 MB, in place of none. | The outcome is rightly changed. The fault is **looser**: the job fits, and nothing asserts that the disk counts as full. Keep a case with no room, whose job is proved once there is room. |
+| `such_a_worker_proves_a_batch_…` | 3045666c, 418c50b0 | An expected failure was added, and removed since it did not show its bug. | As strict as before. The late seeds with one cell have no test in CI. |
+| The tests of staking | 8a5165a2, b4d1368e | Calls that could wait for ever now fail after 300 s. | Stricter. |
+| `check_freezing`, `relay/stalls.rs`, `operator/stored.rs`, `paid_once.rs`, `codecs.rs`, the intake's budgets | several | Shared setups, new arguments, and more cases. | As strict, or stricter. |
