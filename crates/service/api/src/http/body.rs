@@ -91,8 +91,10 @@ impl FromRequest<Api> for JsonText {
         let bytes = body.size_hint().exact().unwrap_or(MAX_JSON_BYTES);
         let Ok(mut body) = Incoming::from_request(Request::from_parts(parts, body), api).await;
         body.limit(MAX_JSON_BYTES, "a JSON body")?;
-        let memory = api.intake.allowances.of(&tenant).memory(bytes * PARSED_GROWTH).await;
-        Ok(Self(body.take(MAX_JSON_BYTES as usize + 1).await?, memory))
+        let (room, json) =
+            (api.intake.allowances.of(&tenant).transfers, body.take(MAX_JSON_BYTES as usize + 1));
+        let (json, memory) = room.receive(bytes, PARSED_GROWTH, json).await?;
+        Ok(Self(json, memory))
     }
 }
 

@@ -36,7 +36,7 @@ impl AsRef<[u8]> for Counted {
 
 #[derive(Clone)]
 pub struct Allowance {
-    transfers: Memory,
+    pub(crate) transfers: Memory,
     /// For packs that are read back, by a call that holds some of `transfers` already.
     pub(super) packs: Memory,
     /// For slices made here. With `transfers`, slow bodies would keep them on the slicer's threads.
@@ -54,10 +54,6 @@ pub struct Allowance {
 }
 
 impl Allowance {
-    pub async fn memory(&self, bytes: u64) -> Held {
-        self.transfers.take(bytes).await
-    }
-
     pub async fn read_large<T>(&self, read: impl Future<Output = T>) -> T {
         let _turn = self.reads.acquire().await;
         read.await
@@ -69,7 +65,7 @@ impl Allowance {
         bytes: u64,
         make: impl Future<Output = Result<Bytes, ApiError>>,
     ) -> Result<Bytes, ApiError> {
-        let _memory = self.memory(bytes).await;
+        let _memory = self.transfers.take(bytes).await;
         Ok(Bytes::from_owner(Counted { blob: make.await?, _memory }))
     }
 

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use futures::FutureExt;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::unconstrained;
@@ -52,15 +53,40 @@ impl Default for Memory {
 
 impl Memory {
     pub async fn take(&self, bytes: u64) -> Held {
-        let bytes = bytes.clamp(LEAST_BYTES, self.most) as u32;
+        [self.own_room(bytes).await, self.shared_room(bytes).await]
+    }
+
+    /// For a `body` of at most so many `bytes`, which takes `growth` times its length. It counts in
+    /// the pool only once it is whole, or callers who trickle would keep all others waiting.
+    pub async fn receive<E>(
+        &self,
+        bytes: u64,
+        growth: u64,
+        body: impl Future<Output = Result<Bytes, E>>,
+    ) -> Result<(Bytes, Held), E> {
+        let own = self.own_room(bytes * growth).await;
+        let body = body.await?;
+        let shared = self.shared_room(body.len() as u64 * growth).await;
+        Ok((body, [own, shared]))
+    }
+
+    fn charge(&self, bytes: u64) -> u32 {
+        bytes.clamp(LEAST_BYTES, self.most) as u32
+    }
+
+    async fn own_room(&self, bytes: u64) -> OwnedSemaphorePermit {
+        self.own.clone().acquire_many_owned(self.charge(bytes)).await.expect("it is never closed")
+    }
+
+    async fn shared_room(&self, bytes: u64) -> OwnedSemaphorePermit {
+        let bytes = self.charge(bytes);
         let from = |room: &Arc<Semaphore>| room.clone().acquire_many_owned(bytes);
-        let own = from(&self.own).await;
         let shared = tokio::select! {
             biased;
             pooled = from(&self.pool) => pooled,
             reserved = from(&self.reserved), if bytes <= RESERVED_BYTES => reserved,
         };
-        [own, shared].map(|it| it.expect("it is never closed"))
+        shared.expect("it is never closed")
     }
 
     /// `None` if it would have to wait.
@@ -78,4 +104,15 @@ fn a_thousand_tenants_fill_only_the_pool_and_keep_no_small_call_waiting() {
     assert!(alice.try_take(4 << 20).is_some() && alice.try_take(5 << 20).is_none());
     held.pop();
     assert!(alice.try_take(1 << 30).is_some());
+}
+
+#[test]
+fn bodies_that_never_end_keep_no_other_tenant_waiting() {
+    let pool = Pool::new(128 << 20, 0);
+    let tenants = Vec::from_iter((0..16).map(|_| pool.share()));
+    let never = std::future::pending::<Result<Bytes, ()>>;
+    let mut calls =
+        Vec::from_iter(tenants.iter().map(|it| it.receive(16 << 20, 8, never()).boxed()));
+    assert!(calls.iter_mut().all(|it| it.now_or_never().is_none()));
+    assert!(tenants[0].try_take(0).is_none() && pool.share().try_take(128 << 20).is_some());
 }
