@@ -26,6 +26,8 @@ We had expected the smaller budget to help a slow store. It did harm. We think t
 - **Strain no longer changes who is asked, or when.** Keys get vouchers in place of URLs, as on an ordinary S3, until 30 s after it. A standby reads each key from the bucket once, and has the shards already.
 - **The rule for laggards stays,** since the model collapses without it. It does not stretch the bound: a laggard counts there as a worker who stalls.
 
+With four times its capacity offered, the case of keys in `scripts/overload-store` gave 0.6 proofs a second before, against 0.9 with eight in flight. Afterwards it gave 3.2 against 2.3. These are single runs on a machine whose other load changed, so only each ratio says anything.
+
 **Cost.** Under strain, keys use the coordinators' links, and with cells those coordinators lead too. We have not tried that on separate machines. The model has no such second source.
 
 **Tests.** `a_strained_garage_is_asked_for_slices_and_for_no_keys` in the lab's `gateway/standbys.rs`. `slow_marks_keep_keys_off_the_bucket_and_one_stall_does_not` replaces a test in the scheduler's `keys.rs`. It holds the same ratio for downloads from the bucket, and now also limits all downloads.

@@ -38,6 +38,8 @@ Each was a trial of a few lines, on about 180 jobs, so its 99% is its second slo
 | both | 6.7 s | 11.2 s | 4.6% | 73 |
 | have no budget for hedges | 7.5 s | 10.8 s | 2.3% | 46 |
 
+We later tried hedging every heavy step once half of the target had passed. The 99th percentile went from 10.8 s to 11.5, so that was not kept either.
+
 A worker finishes the MSM that it has begun, so on a full fleet each heavy barrier waits for the slowest worker's step of another job. Interrupting that step is probably what would help most.
 
 ## Expected ends

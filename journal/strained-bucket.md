@@ -63,4 +63,4 @@ So allowances are now stretched while that budget is spent, and it has at most f
 | Garage paces workers' downloads by its round trip to its peers | Workers would then ask the leader, and fill its link instead. |
 | A shorter fixed limit for a pack's write | A distant bucket would get only two writes at a time. |
 
-**What is left.** After eight allowances the backstop copies a request whatever the budget, since its bound needs that. We think that this is how starved workers still fill a narrow link with keys.
+Keys have since been [taken off a strained bucket](one-brake-for-keys.md), and the smaller budget and the stretch are gone.

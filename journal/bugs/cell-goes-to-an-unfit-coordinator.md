@@ -14,4 +14,6 @@ Patience doubles only for a handicap of its own kind, and stops at 32 s.
 
 **Cost.** Leadership does not spread among coordinators that cannot reach each other, or to one of an earlier version. Coordinators that all have full disks take turns of 32 s.
 
+**Still open.** In its first 12 s, and for two turns in eight, a refused bidder can win a cell that was given up for another. It then makes way after about ten seconds. Naming the successor in the handover would end that.
+
 **Tests.** `a_coordinator_that_no_worker_reaches_is_handed_no_cell` in `cli/tests/cells.rs`, and the one in the coordinator's `step_down.rs`.

@@ -71,6 +71,7 @@ We had suspected the loss of the metadata store. The traces show that it plays n
 | 567418972448 | `--cells 3` | 10 s | The same, for 275 s. |
 
 In the first two, each attempt begins within a second of the one that it waits for. The bound on waiting does not cover them, since no worker is within the operator's limits. We changed nothing.
+The first and the last have since passed, but only because other changes moved their draws.
 
 ## Still open
 
@@ -80,7 +81,7 @@ With three cells, each pays its own 10 s a barrier. In seed 393889738 the worker
 | option | |
 |---|---|
 | A worker serves several cells at once | It is the only full cure. No scheduler's books would then be true. Not built. |
-| Withdraw a very late request, and ask the same worker again | This rogue would retreat, but an honest slow worker would lose its work. Not built. |
+| Withdraw a very late request, and ask the same worker again | Tried after eight allowances, with a wait that doubles. This rogue retreats, and two seeds took under a third as many events. But the forced case still took 70 s against 28, and an honest slow worker would lose its work. Not kept. |
 | The leader answers very late requests | It would hide every bug that loses a request. Not built. |
 
 A cell could also keep the worker until all its running jobs have ended. By the trace of seed 393889738 that would still leave it late, and it makes the other cells wait longer. Not built.

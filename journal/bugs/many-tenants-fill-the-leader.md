@@ -2,7 +2,7 @@
 
 **Found by** an independent reading of the limits.
 
-**How it showed.** A coordinator ran under `prlimit --data` of 4 GiB. 99 tenants each sent 100 MiB of a calculator, which is within their limits. It aborted for lack of memory.
+**How it showed.** A coordinator ran under `prlimit --data` of 4 GiB. 99 tenants each sent 100 MiB of a calculator, which is within their limits. It aborted for lack of memory. With the fix it peaked at 0.8 GiB, and proved another tenant's batch meanwhile.
 
 **Cause.** Each bound was for one tenant, and none knew the machine. Keys could take 18 GiB, and calculators 8.
 
@@ -17,8 +17,9 @@
 
 We did not build one pool for all kinds. A call can hold one kind while it waits for another, so that could deadlock.
 
-**Cost.** Tenants who fill a pool with slow calls make others' large calls wait, or their large answers get `queue_full`. With 8 GiB that takes 16 tenants. A reviewer showed that four were enough when each pool had a sixteenth.
+**Cost.** Tenants who fill a pool with unread downloads or slow calculators make others' large calls wait, or their large answers get `queue_full`. With 8 GiB that takes 16 tenants, or eight to hold up calculators.
+At first a body took its room before it came. An independent test then stopped an honest batch with 16 trickling connections. JSON and slices now count in the pool only once they are whole.
 
-**What is left.** Enough tenants who fill all six pools at once can still exhaust the machine. Cut keys, the names of slices and carried values are still bounded only for each tenant. They cannot wait, so a total would refuse honest work.
+**What is left.** Enough tenants who fill all six pools at once can still exhaust the machine. Bodies that are still arriving, cut keys, the names of slices and carried values are still bounded only for each tenant. They cannot wait, so a total would refuse honest work.
 
 **Tests.** `a_thousand_tenants_fill_only_the_pool_…`, `a_hundred_tenants_take_half_as_much_again_…` and `a_small_machine_takes_one_large_step_at_a_time_…` in `api`, and `a_hundred_shares_add_only_a_few_threads` in `slicing`.
