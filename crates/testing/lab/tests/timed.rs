@@ -71,6 +71,7 @@ fn a_clean_fleet_is_steady_and_hedges_little() {
     for (seed, fleet) in (0..4).flat_map(|seed| [(seed, SMALL), (seed, FULL)]) {
         let figures = hold((Scenario::Clean, 1.2, 0.0), &format!("{fleet} --seed {seed}"));
         assert!(figures.waste <= 0.02, "{figures:?}");
+        assert!(figures.attempts.iter().all(|&it| it == 1), "{figures:?}");
     }
 }
 

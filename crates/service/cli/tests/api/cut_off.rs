@@ -192,3 +192,15 @@ async fn a_standby_with_a_full_disk_still_relieves_a_leader_without_workers() {
     service.submit(0, 0).await.unwrap();
     service.proved(0, 0).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn one_with_no_room_at_all_proves_the_job_once_it_has_some() {
+    let service = Service::start(Shape { coordinators: 2, cuttable: true, ..SMALL }).await;
+    let (leader, standby) = pair(&service.cluster).await;
+    limit_files(&standby.process, "0");
+    leader.from_workers.as_ref().unwrap().cut(Cut::Both);
+    service.submit(0, 0).await.unwrap();
+    tokio::time::sleep(2 * LONG_ENOUGH).await;
+    limit_files(&standby.process, "unlimited");
+    service.proved(0, 0).await;
+}
