@@ -46,3 +46,4 @@ An independent reading listed the tests that still raced.
 | Two tests compared wall times. | They count CPU time and ticks. |
 | A test that hung held the whole run. | It fails after 40 minutes. |
 | The test of a straggler plays its scene again if the leader paused, so it could miss a rare fault. | The same is now asserted in virtual time too, once, and with no excuse. |
+| `free_port` could give 10080, which Node.js and browsers refuse. A test of the clients failed so, and `up` could have put its dashboard there. | Ports start above it. No test forces that draw. |
