@@ -10,6 +10,8 @@
 
 We did not keep a rerun's copies for proven workers, since a first job has none.
 
+**Our first version made the leader panic.** The line is that of the last census, so it can name a worker who has left. The simulator's tests found that. The draw now passes over those.
+
 **Cost.** A crowd that came before the honest worker now gets the kept places first. The open places are still drawn.
 
 **Test.** `with_nobody_proven_no_crowd_of_later_strangers_keeps_a_request_from_one_who_has_waited`.
