@@ -8,6 +8,8 @@
 
 **Fix.** A token now names the bucket's address under its MAC. A bucket has one owner. So an earlier deployment with the same key and address has been replaced, and its token counts for good. A standby with `--found` also looks for the founder's mark five times a second. The flag was already spent once that mark was seen, but no test showed it.
 
+Our first try took a folder's path for an address. An independent test then had one single coordinator's worker stop another that had the same `--dir`. So a folder now goes with the host's name and `--advertise`, and a loopback address with the host's name.
+
 **Cost.** A token is 16 digits longer. To start afresh at the same address with the same key, run `restore --accept-loss`. [At a new address the case stays open](../what-no-store-can-tell.md).
 
-**Tests.** `a_late_client_stops_a_service_that_was_founded_again_and_is_in_use` and `a_standby_that_keeps_found_founds_nothing_again_running_or_restarted`.
+**Tests.** `a_late_client_stops_a_service_that_was_founded_again_and_is_in_use`, `two_single_coordinators_may_have_folders_of_one_name` and `a_standby_that_keeps_found_founds_nothing_again_running_or_restarted`.

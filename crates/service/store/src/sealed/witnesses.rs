@@ -50,7 +50,8 @@ impl Sealed {
     }
 
     fn digits_of_place(&self, key: &[u8; 32]) -> String {
-        mac(Deployment::default(), &self.seen.place().unwrap_or_default(), key)[..16].into()
+        let place = [self.seen.place().unwrap_or_default(), self.seen.host];
+        mac(Deployment::default(), place.as_flattened(), key)[..16].into()
     }
 
     /// Fails if the token shows that the stores have lost some of their past. No term leads on them

@@ -175,3 +175,17 @@ async fn a_restore_that_has_lost_its_term_writes_no_fence() {
     assert!(restoring.fence(<_>::default()).await.is_err());
     assert_eq!(stores.blobs.list("").await.unwrap(), [""; 0]);
 }
+
+#[tokio::test]
+async fn two_single_coordinators_may_have_folders_of_one_name() {
+    for (url, is_stopped) in [("http://second", false), ("http://first", true)] {
+        let lead = async |stores: &Stores, url| {
+            stores.open_with(stores.newcomer("/data").serving("/data", url)).await.unwrap()
+        };
+        let [first, second] = [Stores::new().await, Stores::new().await];
+        let token = lead(&first, "http://first").await.token(&SECRET);
+        let term = lead(&second, url).await;
+        term.commit(vec![put("circuit/0", "value")]).await.unwrap();
+        assert_eq!(term.hear(&token, &SECRET).await.is_err(), is_stopped);
+    }
+}
