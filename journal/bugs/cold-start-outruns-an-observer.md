@@ -8,7 +8,7 @@
 
 **Fix.** Each coordinator puts its `--advertise` on a roll in etcd, and names each term whose marks it accepts. A process that has seen no other leader since it started answers nothing until all on the roll have named its term. After 15 s it strikes the absent off, and goes on.
 
-A standby that has watched a leader does not call the roll, so a failover is no slower.
+A standby that has watched a leader does not call the roll, so a failover is no slower. An independent reading found that this let a successor drop a call that was under way. So a notice in etcd now says that one is owed.
 
 **Cost.** A cold start with a coordinator gone, or renamed, takes 15 s instead of 3, once. Each coordinator writes one notice for each term. An observer that is later still stops the service only when it returns.
 

@@ -6,12 +6,14 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use shardproof_store::{Error, Metadata, SeenMarks};
+use shardproof_store::{Error, Metadata, Sealed, SeenMarks};
 use tokio::time::{sleep, timeout};
 
 use crate::records::{decode, encode};
 
 const ROLL: &str = "coordinators";
+/// It is not empty from a cold start until some term has finished the call.
+const OWED: &str = "roll-call-owed";
 /// What a machine that is gone adds to an unattended restart, once. See journal/what-no-store-can-tell.md.
 const PATIENCE: Duration = Duration::from_secs(15);
 const LOOK_EVERY: Duration = Duration::from_millis(200);
@@ -46,6 +48,21 @@ pub(super) async fn answer(metadata: &dyn Metadata, seen: &SeenMarks, name: &str
     }
 }
 
+/// Whether this term must [`call`] the roll before it answers.
+pub(super) async fn is_owed(
+    metadata: &dyn Metadata,
+    seen: &SeenMarks,
+    term: &Sealed,
+) -> Result<bool, Error> {
+    if !metadata.has_standbys() || !seen.has_a_file() {
+        return Ok(false);
+    }
+    match term.is_first_seen() {
+        true => metadata.bid(OWED, vec![1]).await.and(Ok(true)),
+        false => Ok(!metadata.notice(OWED).await?.is_empty()),
+    }
+}
+
 /// Returns once all on the roll have accepted the term that this coordinator has just begun. Those
 /// that take too long are struck off, until they return.
 pub(super) async fn call(metadata: &dyn Metadata, seen: &SeenMarks) -> Result<(), Error> {
@@ -63,12 +80,12 @@ pub(super) async fn call(metadata: &dyn Metadata, seen: &SeenMarks) -> Result<()
             sleep(LOOK_EVERY).await;
         }
     };
-    if timeout(PATIENCE, all_answer).await.is_ok() {
-        return Ok(());
+    if timeout(PATIENCE, all_answer).await.is_err() {
+        tracing::warn!(
+            ?absent,
+            "going on without these coordinators' word that the stores are current"
+        );
+        metadata.bid(ROLL, encode(&(&roll(metadata).await? - &absent))).await?;
     }
-    tracing::warn!(
-        ?absent,
-        "going on without these coordinators' word that the stores are current"
-    );
-    metadata.bid(ROLL, encode(&(&roll(metadata).await? - &absent))).await
+    metadata.bid(OWED, Vec::new()).await
 }

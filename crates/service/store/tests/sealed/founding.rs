@@ -189,3 +189,16 @@ async fn two_single_coordinators_may_have_folders_of_one_name() {
         assert_eq!(term.hear(&token, &SECRET).await.is_err(), is_stopped);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_that_accepts_a_loss_forgets_the_former_key_of_tokens() {
+    let stores = Stores::new().await;
+    let history = async |secret| {
+        let term = stores.open_with(stores.newcomer("here").with_secret(&secret)).await.unwrap();
+        term.token(&secret)[..16].to_owned()
+    };
+    let first = history(SECRET).await;
+    assert_eq!(history([2; 32]).await, first);
+    stores.restore_at("here", Restoring::accept_loss).await;
+    assert_ne!(history([2; 32]).await, first);
+}
