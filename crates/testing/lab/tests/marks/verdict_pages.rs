@@ -94,3 +94,23 @@ async fn a_page_that_is_lost_lifts_no_ban_and_is_read_when_it_comes_back() {
     })
     .await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_filter_of_format_8_keeps_only_the_convicts_of_an_unread_page_out() {
+    let (site, mut filter) = (with_an_archived_page().await, vec![0u8; 1 << 13]);
+    let convicts = Vec::from_iter((0..VERDICTS_A_PAGE).map(|it| identity(it).address()));
+    for pair in convicts.iter().flat_map(|it| it.0[..6].chunks(2)) {
+        let bit = u16::from_le_bytes([pair[0], pair[1]]);
+        filter[usize::from(bit / 8)] |= 1 << (bit % 8);
+    }
+    let count = put(key::verdict_page_count(), &(1u64, Some(filter)));
+    site.commit(vec![count, Write::Delete(key::convicts(0))]).await;
+    spoil_the_page(&site);
+    site.lead(async |leader| {
+        for &convict in &convicts {
+            assert_eq!(knock(&leader, convict).await, Err(Unavailable));
+        }
+        assert_eq!(knock(&leader, identity(HONEST).address()).await, Ok(()));
+    })
+    .await;
+}
