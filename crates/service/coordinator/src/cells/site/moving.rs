@@ -44,7 +44,7 @@ impl Moving {
                 );
                 Sealed::peek(&*metadata, &bucket, worth, &seen).await?;
                 // Another's term in a metadata store that goes with the new bucket is on that bucket.
-                let is_led = match !named.etcd.is_empty() && named.etcd == present.etcd {
+                let is_led = match named.etcd.iter().any(|url| present.etcd.contains(url)) {
                     true => self.1.borrow().as_ref().is_some_and(|term| term.strong_count() > 0),
                     false => matches!(self.now().leader().await, Ok(Some(_))),
                 };
