@@ -9,6 +9,8 @@
 **Fix.** `claim` takes `--market-url`, which the manual already has exported for every command of a market. It asks what the books count for each run of the claim, and `Hearing` takes that as paid.
 `tally` now follows new files across a fork, if the history changes there. The market no longer writes a receipt to its folder again as it searches for the fork.
 
+An independent test found that our first version only ever lowered a claim. If a run had ended twice, the feed's receipt passed for the one that was paid, and its worker got nothing. `a_second_receipt_is_owed_beyond_what_the_contract_paid_by_the_first` now covers that.
+
 **Options.** See [paying once](../paid-once.md#receipts-that-both-have-lost).
 
 **Cost.** With that variable set, `claim` needs the market to be up. Folders that earlier versions wrote across a fork still overlap, and `tally` still refuses those.

@@ -9,7 +9,7 @@
 **Fix.** `stake collect` and `claim` show the market the payslips that its books lack, and it counts each under the name of its run. So a later receipt of that run, or a paid claim, is set off as usual.
 It takes only payslips that were signed before its last rebuild, in a history of which it has read a receipt. Payslips now state both. So no other service's payslip counts, and all other claims are still paid by hand.
 
-Our first version priced a run by its receipt's number, which has gone to another receipt. The run on real processes caught that. Posts now also say until when each price held.
+Our first version priced a run by its receipt's number, which has gone to another receipt. The run on real processes caught that. Posts now also say until when each price held. An independent test then found that `stake collect` showed only payslips that the worker had listed as in doubt, which misses a record that was moved away. It now asks about all.
 
 **Options.** See [paying once](../paid-once.md#receipts-that-both-have-lost).
 

@@ -11,20 +11,36 @@ EARNED = ("used", "used_hedge", "spare", "redone")
 
 
 def worth_by_record(folder):
-    """For each run, the cost of all the answers that were accepted, or of its best payslip."""
-    accepted, slips = defaultdict(dict), Counter()
+    """For each run, the cost of all the answers that were accepted, or of its best payslip.
+
+    A restore can lose a run's last notes too. So for each run that was called closed it also gives
+    the cost of the answers that the worker has computed, and that no note has accepted.
+    """
+    accepted, computed, slips, closed = defaultdict(dict), defaultdict(dict), Counter(), set()
     for line in (folder / "earnings.jsonl").read_text().splitlines():
         try:
-            note = json.loads(line)["note"]["note"]
-        except (KeyError, ValueError):
+            entry = json.loads(line)
+        except ValueError:
             continue
+        if "answered" in entry:
+            run, answers = entry["answered"]
+            computed[run] |= {(chunk, request): cost for chunk, request, cost in answers}
+        if "note" not in entry:
+            continue
+        note = entry["note"]["note"]
         run, says = note["job"]["run"], note["says"]
         for answer in says.get("accepted", []):
             accepted[run].setdefault(tuple(answer), note["terms"]["costs"][answer[1]])
         if slip := says.get("payslip"):
             cost = sum(slip["costs"][it[1]] for it in slip["lines"] if it[2] in EARNED)
             slips[run] = max(slips[run], cost)
-    return slips | Counter({run: sum(it.values()) for run, it in accepted.items()})
+        if "closed" in says:
+            closed.add(run)
+    unconfirmed = Counter()
+    for run in closed - set(slips):
+        known = {(chunk, request) for chunk, _, request in accepted[run]}
+        unconfirmed[run] = sum(cost for it, cost in computed[run].items() if it not in known)
+    return slips | Counter({run: sum(it.values()) for run, it in accepted.items()}), unconfirmed
 
 
 class Auditor:
@@ -87,9 +103,11 @@ class Auditor:
             (stage.dir / f"paid-{self.cases['claims']:05}.json").write_text(json.dumps(verdict))
 
     def check(self, name, worker):
-        worth, paid = worth_by_record(self.stage.dir / name), self.by_contract[worker]
+        worth, unconfirmed = worth_by_record(self.stage.dir / name)
+        paid = self.by_contract[worker]
         total = paid + self.by_hand[worker]
-        wrong = {run: (worth[run], total[run]) for run in worth | total if worth[run] != total[run]}
+        beyond = {run: total[run] - worth[run] for run in worth | total}
+        wrong = {run: it for run, it in beyond.items() if not 0 <= it <= unconfirmed[run]}
         assert not wrong, f"{name}'s record and its pay differ: {wrong}"
         wei = sum(cost * self.prices[run] for run, cost in paid.items())
 

@@ -54,8 +54,8 @@ impl Counter {
         self.call(self.http.get(format!("{}/v1/pay/{worker}", self.url))).await
     }
 
-    /// Those of the `runs` that the market's books count for this worker, each with its cost.
-    pub async fn counted(&self, worker: Address, runs: &[Id]) -> Result<BTreeMap<Id, u64>> {
+    /// Those of the `runs` that the market's books count for this worker, each with its cost if they know it.
+    pub async fn counted(&self, worker: Address, runs: &[Id]) -> Result<BTreeMap<Id, Option<u64>>> {
         let mut all = BTreeMap::new();
         for runs in runs.chunks(RUNS_AT_ONCE) {
             let request = self.http.post(format!("{}/v1/runs/{worker}", self.url)).json(runs);
@@ -74,7 +74,7 @@ impl Counter {
         let runs = Vec::from_iter(payslips.iter().map(|(it, _)| it.note.job.run));
         let (counted, mut wait) = (self.counted(worker, &runs).await?, None);
         for (signed, earned) in payslips {
-            if earned > counted.get(&signed.note.job.run).copied().unwrap_or(0) {
+            if counted.get(&signed.note.job.run).unwrap_or(&Some(0)).is_some_and(|it| it < earned) {
                 let request = self.http.post(format!("{}/v1/payslips", self.url)).json(signed);
                 wait = wait.or(self.call(request).await?);
             }

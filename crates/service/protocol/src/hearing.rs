@@ -21,8 +21,8 @@ struct Case {
     /// The worker's part of each receipt of the run. The first is the one that was paid.
     paid: Vec<Payslip>,
     settled: BTreeSet<Settled>,
-    /// What a contract pays for the run.
-    counted: Option<u64>,
+    /// If a contract's books have the run, what they pay for it, where they know that.
+    counted: Option<Option<u64>>,
 }
 
 /// What a worker is owed for one run.
@@ -79,7 +79,7 @@ impl Hearing {
     }
 
     /// A contract pays this `cost`, by a receipt that need not be among those added.
-    pub fn add_counted(&mut self, worker: Address, run: Id, cost: u64) {
+    pub fn add_counted(&mut self, worker: Address, run: Id, cost: Option<u64>) {
         self.case(worker, run).into_iter().for_each(|case| case.counted = Some(cost));
     }
 
@@ -96,7 +96,16 @@ impl Hearing {
     pub fn decide(self, pays: Measure) -> (Vec<Owed>, Vec<JobName>) {
         let (mut owed, mut without_receipt) = (Vec::new(), Vec::new());
         for (worker, case) in self.cases.into_values().flatten() {
-            let Case { mut promised, paid, settled, counted } = case;
+            let Case { mut promised, mut paid, settled, counted } = case;
+            // The run has ended twice, and the contract has paid by a receipt that is not here.
+            if let Some(first) = paid.first_mut()
+                && counted.flatten().is_some_and(|cost| cost < first.earned())
+            {
+                promised.void_accepted();
+                promised.payslips.push(first.clone());
+                first.lines.clear();
+            }
+            let counted = counted.map(Option::unwrap_or_default);
             let (in_full, JobName { tenant, batch, .. }) = (paid.is_empty(), &promised.job);
             // A liar has only one verdict.
             let mut verdicts = self.convicts.iter().filter(|it| it.0 == worker);
@@ -125,5 +134,38 @@ impl Hearing {
             }
         }
         (owed, without_receipt)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::api::{Credit, Receipt, ReceiptLine, WorkerReceipt};
+    use crate::{Identity, Note, Says};
+
+    #[test]
+    fn a_second_receipt_is_owed_beyond_what_the_contract_paid_by_the_first() {
+        let (worker, run) = Default::default();
+        let lines = vec![ReceiptLine { chunk: 0, barrier: 0, credit: Credit::Used }];
+        let workers = vec![WorkerReceipt { worker, lines }];
+        let second =
+            Receipt { steps: vec!["wires".into()], costs: vec![10], workers, ..Receipt::default() };
+        let job = JobName { tenant: String::new(), batch: 0, run };
+        let note =
+            Note { worker, job, says: Says::Payslip(Payslip::of(&second, worker)), terms: None };
+        let owed = |counted, settled: Option<Settled>| {
+            let mut hearing = Hearing::new(Promised::gather([&note]));
+            hearing
+                .add_receipt(&SignedReceipt::sign(&Identity::from_seed([1; 32]), second.clone()));
+            hearing.add_counted(worker, run, counted);
+            settled.into_iter().for_each(|claim| hearing.add_settled(claim));
+            hearing.decide(Measure::Earned).0.first().map(|it| (it.shortfall.cost, it.beyond))
+        };
+        assert_eq!(
+            [Some(0), Some(3), Some(10), None].map(|counted| owed(counted, None)),
+            [Some((10, Some(0))), Some((7, Some(3))), None, None]
+        );
+        let paid = Settled { cost: 7, beyond: Some(3), ..Settled::default() };
+        assert_eq!(owed(Some(3), Some(paid)), None);
     }
 }

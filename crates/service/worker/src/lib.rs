@@ -19,6 +19,6 @@ pub use crate::core::{Core, Limits};
 pub use calculation::{Calculated, Calculation};
 pub use home::Home;
 pub use logic::{Action, Event, Item, Logic};
-pub use record::{Answered, Entry, RECORD_FILE, in_doubt, read_record};
+pub use record::{Answered, Entry, RECORD_FILE, read_payslips, read_record};
 pub use shell::{Config, Departure, IDENTITY_FILE, Machine, run, run_on, run_process};
 pub use task::{Computed, Task, Work};

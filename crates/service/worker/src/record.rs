@@ -59,17 +59,12 @@ pub fn read_record(path: &Path, bytes: u64) -> io::Result<Vec<Entry>> {
     entries(path, bytes)?.collect()
 }
 
-/// A record's notes of the runs whose receipts a restore may have lost.
-pub fn in_doubt(path: &Path) -> io::Result<Vec<SignedNote>> {
-    let (mut runs, mut notes) = (BTreeSet::new(), Vec::new());
+/// All of a record's payslips.
+pub fn read_payslips(path: &Path) -> io::Result<Vec<SignedNote>> {
+    let mut notes = Vec::new();
     for entry in entries(path, u64::MAX)? {
-        if let Entry::InDoubt(more) = entry? {
-            runs.extend(more);
-        }
-    }
-    for entry in entries(path, u64::MAX)?.take_while(|_| !runs.is_empty()) {
         if let Entry::Note(signed) = entry?
-            && runs.contains(&signed.note.job.run)
+            && matches!(signed.note.says, Says::Payslip(_))
         {
             notes.push(*signed);
         }

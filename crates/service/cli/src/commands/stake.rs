@@ -6,7 +6,7 @@ use serde_json::json;
 use shardproof_market::{Contract, Counter, Standing, U256, Wallet, ether, owner, parse_units};
 use shardproof_protocol::{Address, Identity, KeyFile};
 use shardproof_relay::Url;
-use shardproof_worker::{IDENTITY_FILE, RECORD_FILE, in_doubt};
+use shardproof_worker::{IDENTITY_FILE, RECORD_FILE, read_payslips};
 
 use crate::account::Account;
 use crate::output::{Outcome, Output};
@@ -45,7 +45,7 @@ enum Action {
     },
     /// Send the owner all the pay that was posted. Any account may pay for the gas.
     ///
-    /// After a restore it first shows the market the payslips in the worker's folder that its books lack.
+    /// It first shows the market the payslips in the worker's folder that its books lack.
     Collect {
         #[command(flatten)]
         worker: Whose,
@@ -147,7 +147,8 @@ async fn act(action: Action, output: Output) -> Result<Outcome> {
                 (payment.open(worker.notes())?, Counter::new(&market_url)?);
             let (record, worker) = (worker.dir.join(RECORD_FILE), worker.address()?);
             if record.exists() {
-                let reminded = async { owner::remind(&market, worker, &in_doubt(&record)?).await };
+                let reminded =
+                    async { owner::remind(&market, worker, &read_payslips(&record)?).await };
                 if let Err(error) = reminded.await {
                     tracing::warn!("the market may lack pay from before a restore: {error:#}");
                 }

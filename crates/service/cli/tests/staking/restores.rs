@@ -62,11 +62,16 @@ async fn no_claim_stands_against_the_restored_feed_for_what_the_contract_has_pai
 async fn pay_whose_receipt_the_books_have_lost_too_does_not_come_out_of_later_pay() {
     let dir = Scratch::new();
     let stage = without_judges(&dir).await;
-    let (member, _worker, each) = lose_a_paid_receipt(&stage).await;
+    let (member, worker, each) = lose_a_paid_receipt(&stage).await;
     fs::remove_dir_all(dir.path().join("market")).unwrap();
     stage.prove(1).await.unwrap();
     stage.market.restart().unwrap();
     assert_eq!(stage.collect(&member, U256::ZERO).await.unwrap(), U256::ZERO);
+    // A record that was moved away at the time of the restore lists no run as in doubt.
+    worker.kill();
+    let record = fs::read_to_string(member.dir.join(RECORD_FILE)).unwrap();
+    let lines = record.split_inclusive('\n').filter(|line| !line.contains("in_doubt"));
+    fs::write(member.dir.join(RECORD_FILE), String::from_iter(lines)).unwrap();
     for due in [each, U256::ZERO] {
         let said = stage.run("stake collect --dir worker", &member.owner).await.unwrap();
         assert_eq!(said, json!({ "collected": due.to_string() }));

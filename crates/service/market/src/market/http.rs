@@ -48,7 +48,7 @@ async fn runs(
     State(market): State<Arc<Market>>,
     Path(worker): Path<Address>,
     Json(runs): Json<Vec<Id>>,
-) -> Answer<BTreeMap<Id, u64>> {
+) -> Answer<BTreeMap<Id, Option<u64>>> {
     market.books.counted(worker, &runs).map(Json).map_err(unavailable)
 }
 

@@ -56,18 +56,21 @@ impl Books {
         Ok(change.commit()?)
     }
 
-    /// Those of the `runs` that are counted for this worker, each with its cost if that is known.
+    /// Those of the `runs` that are counted for this worker, each with its cost. That is not known
+    /// if the run was paid in another way, or an earlier version has it in the sums.
     pub(in crate::market) fn counted(
         &self,
         worker: Address,
         runs: &[Id],
-    ) -> Result<BTreeMap<Id, u64>> {
+    ) -> Result<BTreeMap<Id, Option<u64>>> {
         let (books, mut counted) = (self.read()?, BTreeMap::new());
         let (read, entries) = (books.open_table(RUNS)?, books.open_table(ENTRIES)?);
         for &run in runs {
             let entry = Entry::find(&entries, run)?;
-            let is_known = entry.is_paid || read.get(run.0)?.is_some();
-            counted.extend(entry.cost(worker).or(is_known.then_some(0)).map(|cost| (run, cost)));
+            let cost = entry.cost(worker).or(entry.receipt.map(|_| 0));
+            if cost.is_some() || entry.is_paid || read.get(run.0)?.is_some() {
+                counted.insert(run, cost.filter(|_| !entry.is_paid));
+            }
         }
         Ok(counted)
     }
