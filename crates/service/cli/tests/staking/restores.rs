@@ -6,7 +6,8 @@ use serde_json::json;
 use shardproof_lab::process::Process;
 use shardproof_lab::scratch::Scratch;
 use shardproof_lab::staking::{Member, Stage, until};
-use shardproof_market::U256;
+use shardproof_market::{Counter, U256};
+use shardproof_protocol::{Identity, KeyFile, Ticket};
 use shardproof_worker::RECORD_FILE;
 
 use crate::faults::maintain;
@@ -76,4 +77,24 @@ async fn pay_whose_receipt_the_books_have_lost_too_does_not_come_out_of_later_pa
         let said = stage.run("stake collect --dir worker", &member.owner).await.unwrap();
         assert_eq!(said, json!({ "collected": due.to_string() }));
     }
+}
+
+#[tokio::test]
+async fn the_market_counts_nothing_against_the_claim_of_a_key_that_it_cannot_pay() {
+    let dir = Scratch::new();
+    let (stage, folder) = (without_judges(&dir).await, dir.path().join("guest"));
+    fs::create_dir(&folder).unwrap();
+    let address = Identity::load_or_create(folder.join("identity")).unwrap().address();
+    let ticket =
+        Ticket::issue(&Identity::load(dir.path().join("market.key")).unwrap(), address, 1 << 40);
+    let file = dir.path().join("by-hand.json");
+    fs::write(&file, json!(ticket).to_string()).unwrap();
+    let worker =
+        stage.start(&Member { address, dir: folder, owner: Identity::generate() }, None).unwrap();
+    worker.restart_once_with(|launch| launch.flag("--ticket", &file)).unwrap();
+    stage.prove(0).await.unwrap();
+    let run = stage.operator.in_cell(0).receipts(0).await.unwrap()[0].receipt.receipt.run;
+    let counter = Counter::new(&stage.market_url.parse().unwrap()).unwrap();
+    until("it is read", async || Ok(!counter.pay(address).await?.earned.is_zero())).await.unwrap();
+    assert!(counter.counted(address, &[run]).await.unwrap().is_empty());
 }

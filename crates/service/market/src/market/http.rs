@@ -49,6 +49,10 @@ async fn runs(
     Path(worker): Path<Address>,
     Json(runs): Json<Vec<Id>>,
 ) -> Answer<BTreeMap<Id, Option<u64>>> {
+    // The contract pays only a key that was staked.
+    if !market.view().workers.contains_key(&worker) {
+        return Ok(Json(BTreeMap::new()));
+    }
     market.books.counted(worker, &runs).map(Json).map_err(unavailable)
 }
 
@@ -57,7 +61,9 @@ async fn payslip(
     State(market): State<Arc<Market>>,
     Json(signed): Json<SignedNote>,
 ) -> Answer<Option<u64>> {
-    if !market.config.signers.contains(&signed.signer) || !signed.is_by(signed.signer) {
+    let is_staked = market.view().workers.contains_key(&signed.note.worker);
+    if !is_staked || !market.config.signers.contains(&signed.signer) || !signed.is_by(signed.signer)
+    {
         return Ok(Json(None));
     }
     if market.must_rebuild(&market.view()).map_err(unavailable)? {
