@@ -10,6 +10,7 @@
 `tally` now follows new files across a fork, if the history changes there. The market no longer writes a receipt to its folder again as it searches for the fork.
 
 An independent test found that our first version only ever lowered a claim. If a run had ended twice, the feed's receipt passed for the one that was paid, and its worker got nothing. `a_second_receipt_is_owed_beyond_what_the_contract_paid_by_the_first` now covers that.
+It also took a run that earlier books have only in their sums for unpaid, and counted runs for keys with no stake. `a_run_that_was_paid_at_an_unknown_cost_is_not_owed_without_its_receipt` and `the_market_counts_nothing_against_the_claim_of_a_key_that_it_cannot_pay` cover those.
 
 **Options.** See [paying once](../paid-once.md#receipts-that-both-have-lost).
 

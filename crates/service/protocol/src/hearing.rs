@@ -97,6 +97,10 @@ impl Hearing {
         let (mut owed, mut without_receipt) = (Vec::new(), Vec::new());
         for (worker, case) in self.cases.into_values().flatten() {
             let Case { mut promised, mut paid, settled, counted } = case;
+            if counted == Some(None) && paid.is_empty() {
+                without_receipt.push(promised.job);
+                continue;
+            }
             // The run has ended twice, and the contract has paid by a receipt that is not here.
             if let Some(first) = paid.first_mut()
                 && counted.flatten().is_some_and(|cost| cost < first.earned())
