@@ -43,4 +43,4 @@ We hoped that one function for what is owed would end the last two bugs. It coul
 
 `tests/pay/run.py` has two cells, lots, liars, three judges and a market, behind a node that limits, lags and loses answers. Each act has five kills, a backup and a restore. Between acts the price changes, or the books are lost or put back.
 Its own audit adds up each honest worker's record, and holds that against the claims, `tally` and the chain, run by run. On 423fa56 it found both bugs above, one at a time.
-Its first audit failed a right payment: a restore had lost a run's last notes, and the market had its receipt. For such a run it now allows up to what the worker's own list has.
+Its first audit failed a right payment: a restore had lost a run's last notes, and the market had its receipt. For such a run it now counts the answers on the worker's own list, as far as that receipt credits them.

@@ -106,8 +106,10 @@ class Auditor:
         worth, unconfirmed = worth_by_record(self.stage.dir / name)
         paid = self.by_contract[worker]
         total = paid + self.by_hand[worker]
-        beyond = {run: total[run] - worth[run] for run in worth | total}
-        wrong = {run: it for run, it in beyond.items() if not 0 <= it <= unconfirmed[run]}
+        # Those answers count only as far as the run's receipt credits them.
+        for run, cost in unconfirmed.items():
+            worth[run] += min(cost, max(paid[run] - worth[run], 0))
+        wrong = {run: (worth[run], total[run]) for run in worth | total if worth[run] != total[run]}
         assert not wrong, f"{name}'s record and its pay differ: {wrong}"
         wei = sum(cost * self.prices[run] for run, cost in paid.items())
 
