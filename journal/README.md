@@ -101,6 +101,7 @@ are not kept up to date with the code; [`docs/`](../docs) is. Several cite `scri
 | [around-cells](around-cells.md) | How do feeds, backups and checks cover every cell? |
 | [lending](lending.md) | How do workers go where the work is? |
 | [key-budget](key-budget.md) | How do cold workers get their keys without filling the store? |
+| [one-brake-for-keys](one-brake-for-keys.md) | Which brakes on a strained store could go, and what does overload still cost? |
 | [spoiled-jobs](spoiled-jobs.md) | Where does a spoiled job's time go, and why is no attempt abandoned early? |
 | [faults-at-peak](faults-at-peak.md) | What does losing a coordinator, and then a store's member, cost under load? |
 | [four-attacks](four-attacks.md) | How were a review's attacks on the scheduler closed? |
@@ -172,6 +173,7 @@ are not kept up to date with the code; [`docs/`](../docs) is. Several cite `scri
 | [results](results.md) | What did each recorded comparison of commits measure? |
 | [changes-to-80150ee](changes-to-80150ee.md) | What did each fix up to 80150ee change, and cost? |
 | [review-replaced-tests](review-replaced-tests.md) | Is each test that was replaced after dd873cc as strict as before? |
+| [weakened-promises](weakened-promises.md) | Which promises had become weaker, and which came back? |
 | [cost-against-dd873cc](cost-against-dd873cc.md) | What do the fixes since dd873cc cost in speed? |
 
 ## Bugs

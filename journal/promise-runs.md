@@ -6,6 +6,21 @@ The machine had 32 cores, and was busy with other work. A run with no `--faults`
 Every commit that this page names under "With the fixes", but for 1d2e3f7, was a step on the way to 1d2e3f7 and is **not in the history**. So those runs cannot be repeated on the same code.
 7702f26+ is that step with the `deploy/` scripts of 51f2683.
 
+## With a starved leader
+
+The machine's load was between 60 and 220. The last two runs add the scene `starved-leader`.
+
+| commit | `scripts/check-promises` | calls | jobs | faults | terms | proofs verified | verdicts | broken (cases) |
+|---|---|---|---|---|---|---|---|---|
+| 423fa56c | `--seed 291124 --minutes 4 --cells 2 --faults plain,drill` | 56,454 | 1,495 | 75 | 32 | 1,260 | 47 | none |
+| 423fa56c | `--seed 337291 --minutes 4 --embedded --faults plain,bucket-rollback,etcd-lost,backup,both-back --pace 2` | 35,075 | 1,187 | 54 | 10 | 985 | 30 | P14 (1) |
+| 423fa56c | `--seed 609044 --minutes 5 --faults staged` | 77,023 | 2,680 | 25 | 8 | 2,202 | 80 | none |
+| 423fa56c | `--seed 40417 --minutes 0.3 --faults starved-leader` | | | | | 378 | | none |
+| dd873cc | the same | | | | | | | P3 (1), P36 (3), P71 (4), P101 (2), P142 (1) |
+
+P14 was the checker's mistake. A tenant's inconsistent witness had spoiled its span, and the checker had set that call aside because it came after the backup. Such a call now counts if its batch is seen after the restore, and the same record then passes.
+At dd873cc, P36 breaks because its rogues log no false lots.
+
 ## With counted cases, races and passing errors
 
 At dd873cc six runs passed while about 80 scripts showed bugs. The check never cancelled a batch of a live span or turned spans off, its bad blobs never recovered, and no cut outlasted an election for long. "None broken" also looked the same as "none judged".

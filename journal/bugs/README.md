@@ -7,6 +7,7 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [Unread answers, and one large slice, took more than a tenant's allowance](answers-and-slices-beyond-the-allowance.md)
 - [A damaged first copy of a cut key freed a liar](audit-reads-one-cut-key.md)
 - [An audit waited 20 s for each damaged chunk](audit-waits-for-each-chunk.md)
+- [Two checks of the scheduler could miss its faults](backstop-check-trusts-the-scheduler.md)
 - [A restore gave up a damaged record that its backup had](backup-does-not-mend-a-record.md)
 - [A restore took a damaged receipt key, or none, in silence](backup-key-unchecked.md)
 - [A backup lacked the key that signs receipts](backup-lacks-the-receipt-key.md)
@@ -36,6 +37,7 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [The campaign's liars could die out](campaigns-liars-die-out.md)
 - [A run that ended in its first blame got no audit behind eight others](cancelled-blame-gets-no-audit.md)
 - [A cell was added on another service's bucket](cell-added-on-anothers-bucket.md)
+- [A cell went to a coordinator that could not serve it, and stayed there](cell-goes-to-an-unfit-coordinator.md)
 - [A renewed certificate could be unreadable to the coordinator](certificate-loses-its-readers.md)
 - [A batch waited for cheap gas beyond `--max-wait`](cheap-gas-wait-starts-again.md)
 - [The checker passed eight challenges with one convict](checker-allows-a-challenge-for-each-lie.md)
@@ -44,6 +46,7 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [The checker passed jobs that outlived their deadlines](checker-ignores-late-deadlines.md)
 - [The check of the promises took a destroyed verdict for none](checker-misses-a-destroyed-verdict.md)
 - [`Circuit::first_failure` refused a true witness](checker-refuses-a-true-witness.md)
+- [After a restore, a claim stood for work that the contract had paid](claim-for-what-the-contract-paid.md)
 - [A market paid a claim, and then the receipt of the same run](claim-paid-twice.md)
 - [`claim` paid an unproved receipt again](claim-pays-an-unproved-receipt-again.md)
 - [A paid claim that is given twice is set off twice](claim-set-off-twice.md)
@@ -52,12 +55,14 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [Clients gave up although the leader was sound](clients-give-up.md)
 - [A wrong clock made the leader forget revoked tickets](clock-forgets-revocations.md)
 - [A restored leader's slow clock cost the last answers their claim](closed-note-from-a-slow-clock.md)
+- [A cold start answered before the observer was back](cold-start-outruns-an-observer.md)
 - [`configure`, `certify` and `setup` destroyed files in use](commands-overwrite-secrets.md)
 - [The calculators' compiler had no filter](compiler-has-no-filter.md)
 - [After a restore, a convict's claim for its garbage stood](convicts-claim-stands.md)
 - [Copying old evidence stopped collection and backups](copying-evidence-stops-collection.md)
 - [A crash just after a stranger's trial repeated a step](crash-after-a-trial.md)
 - [A crash let a liar go free](crash-frees-a-liar.md)
+- [A new leader had finished steps computed again](crash-repeats-begun-work.md)
 - [No check on real processes reached a lie in a large barrier at a crash](crash-test-stored-no-replies.md)
 - [Three more cut answers passed for whole](cut-answer-behind-a-proxy.md)
 - [Python returned an empty answer as success](cut-answer.md)
@@ -66,6 +71,7 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [One damaged entry of a journal could free a liar](damaged-entry-frees-a-liar.md)
 - [One damaged key kept sound evidence out of every backup](damaged-key-costs-evidence.md)
 - [A liar went free if its chunk's key was damaged](damaged-key-frees-a-liar.md)
+- [A damaged key failed a true job, though workers had it](damaged-key-is-not-recalled.md)
 - [A liar went free if its chunk's slice was damaged](damaged-slice-frees-a-liar.md)
 - [A click on a span's verdict froze the dashboard](dashboard-freezes-on-a-span.md)
 - [An open dashboard kept the verdicts that a restore had lost](dashboard-keeps-lost-verdicts.md)
@@ -82,7 +88,9 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [Early blame dropped the answers to one barrier](early-blame-drops-pay.md)
 - [Any user of the machine could read the witnesses in the embedded store](embedded-witnesses-readable-by-all.md)
 - [A bucket that was emptied under its leader passed for a sound one](emptied-bucket-passes-for-sound.md)
-- [Enough keys make the leader compute a whole proof](enough-keys-make-the-leader-prove.md)
+- [A run that a new cell had lost gave no claim](empty-cell-gives-no-claim.md)
+- [Enough keys made the leader compute a whole proof](enough-keys-make-the-leader-prove.md)
+- [The epoch fell after a restore](epoch-falls-after-a-restore.md)
 - [A passing store fault failed a true job](errors-pass-for-a-loss.md)
 - [One lost etcd disk stopped the service for good](etcd-discards-a-sound-disk.md)
 - [Losing etcd lost published proofs, although the bucket was whole](etcd-loss-loses-published-proofs.md)
@@ -100,7 +108,9 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [A false helper was paid beside a liar at the wires](false-helper-is-paid.md)
 - [A recorded false lot convicted nobody](false-lot-goes-free.md)
 - [A false slice could stand in for another tenant's input](false-slice-shadows-a-key.md)
+- [False steps were paid in runs with no proof](false-steps-are-paid.md)
 - [A false vote about a lot convicted no judge](false-vote-about-a-lot.md)
+- [A worker that had joined could not fetch from a crowded gateway](fetch-is-a-stranger.md)
 - [Any tenant's field work went before every other's MSM](field-work-outranks-other-tenants.md)
 - [A tenant's first unpublished batch could be refused](first-batch-refused.md)
 - [The first tenant to register a file chose its keys for everybody](first-tenant-chooses-the-keys.md)
@@ -112,9 +122,12 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [A bucket's former owner went on serving stale answers](former-owner-serves-stale.md)
 - [A forwarded stream stayed with a frozen leader](forwarded-stream-outlives-its-leader.md)
 - [Forwarding used up a coordinator's ports](forwarding-runs-out-of-ports.md)
+- [A service that was founded again ignored its former clients](found-flag-founds-again.md)
 - [A fourth upload for a batch dropped one that had durable slices](fourth-upload-drops-durable-slices.md)
 - [An input that was a fraction was rounded, and proved](fraction-is-rounded.md)
 - [A port that had just been found free was taken](free-port-was-taken.md)
+- [A fresh start counted as a rehearsal, and a paused restore stopped the service](fresh-start-is-a-rehearsal.md)
+- [A frozen store or leader was awaited for minutes](frozen-peer-is-awaited.md)
 - [A full MinIO stopped every job for good](full-bucket-known-by-its-words.md)
 - [An S3 bucket that live witnesses had filled stayed full](full-bucket-stays-full.md)
 - [A disk that was briefly full cost a worker its payslips](full-disk-loses-payslips.md)
@@ -129,12 +142,14 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [A start before the founding made Garage's nodes delete the whole bucket](garage-early-start-wipes-the-bucket.md)
 - [A Garage node that was killed can lack blocks for good](garage-forgets-to-fetch.md)
 - [A mix of Garage's builds could delete a block that was just put](garage-mixed-builds.md)
+- [Garage never answered a large PUT that had failed](garage-never-answers-a-failed-put.md)
 - [A Garage that was catching up could outlive its script](garage-outlives-its-script.md)
 - [A Garage node served without a block that a peer had](garage-serves-without-a-block.md)
 - [After a blackout, Garage took so long to serve that a flood seemed to lower the rate](garage-slow-after-a-blackout.md)
 - [A Garage node was in no quorum for a while after a partition](garage-slow-to-dial-again.md)
 - [The gas of a verifier in parts can be misjudged by a fifth](gas-of-parts-is-misjudged.md)
 - [What a restore had given up failed each backup, and held followers for good](given-up-data-is-still-awaited.md)
+- [Giving up a page of verdicts ended its bans](given-up-page-ends-bans.md)
 - [A receipt that a restore gave up ended the feed for good](given-up-receipt-stops-the-feed.md)
 - [A granted URL could overwrite the pack of an acknowledged job](granted-url-overwrites-a-pack.md)
 - [The halo2 import lost a library's constraints in silence](halo2-drops-constraints.md)
@@ -144,12 +159,14 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [An upload that nobody was told of outlived its call, or died during it](hidden-uploads.md)
 - [Honest work went unpaid as `unchecked`](honest-work-goes-unchecked.md)
 - [A huge deadline wrapped round](huge-deadline-wraps.md)
+- [Workers who fetched nothing kept a job from starting](idle-downloads-hold-a-job.md)
 - [An interrupted `up` never started again, and left its secrets readable](interrupted-up.md)
 - [A certificate that nobody could accept replaced a valid one](invalid-certificate-replaces-a-valid-one.md)
 - [A job with a damaged pack stood still beside a worker that sat on its request](job-stands-still-in-a-seed.md)
 - [One cell that was away, or a long feed, stopped every judge](judges-read-all-or-nothing.md)
 - [Junk filled the leader's memory](junk-fills-the-leader.md)
 - [Junk that waited for its replay was lost with its leader](junk-is-lost-with-its-leader.md)
+- [Archived proofs and evidence can fill the bucket](kept-data-has-no-bound.md)
 - [Kept witnesses filled the bucket for good](kept-witnesses-fill-the-bucket.md)
 - [The key cache filled a coordinator's disk for good](key-cache-fills-the-disk.md)
 - [One tenant held up all key generation, and slow bodies held all the threads](key-generation-and-threads-held.md)
@@ -176,10 +193,13 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [A liar hid behind a throwaway key](liar-hides-behind-a-convict.md)
 - [One liar could leave honest workers unpaid](liar-uses-up-the-audit.md)
 - [A fleet that dialled at once never got in](logins-livelock.md)
+- [A worker that was long away missed payslips](long-absence-loses-payslips.md)
 - [A witness that was too long got another refusal by each way of sending it](long-witness-is-too-large.md)
 - [After a lost bucket the relay never posted again](lost-bucket-stops-the-relay.md)
+- [A liar escapes if every copy of its journal entry is destroyed](lost-entry-frees-a-liar.md)
 - [A liar went free if its run's journal was given up](lost-journal-frees-a-liar.md)
 - [A lost cut key came back with another verifying key](lost-key-changes-the-layout.md)
+- [Pay whose receipt was lost twice came out of later pay](lost-receipts-swallow-later-pay.md)
 - [A liar went free if its stored replies were lost](lost-replies-free-a-liar.md)
 - [One damaged blob of a journal dropped a barrier from the receipt](lost-replies-go-unpaid.md)
 - [No claim stood for the accepted work of a run that a restore had lost](lost-run-gives-no-claim.md)
@@ -190,11 +210,13 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [Lots were paid at the price of the batch before](lots-priced-by-another-batch.md)
 - [Machine code was loaded from a folder that others could write](machine-code-from-a-shared-folder.md)
 - [A backlog of many chunks dropped every worker, and took the core](many-chunks-drop-every-worker.md)
+- [Many tenants together could kill the leader](many-tenants-fill-the-leader.md)
 - [A market that was killed at its first start never started again](market-killed-at-its-first-start.md)
 - [Marks filled a small Garage](marks-fill-garage.md)
 - [A false opening could cost a full-size job more than a second](marks-slow-blame.md)
 - [A mended proof was lost again once it was archived](mended-proof-lost-again.md)
 - [`proof --proof /dev/stdout` gave a corrupt proof](message-in-the-proof.md)
+- [Three wrong files still got messages that hid the cause](messages-hide-a-wrong-file.md)
 - [A revocation did not reach a container that had the tenants file mounted by itself](mounted-tenants-file.md)
 - [A worker whose record was moved away missed payslips](moved-record-loses-payslips.md)
 - [A trial that had become needless held up a receipt](needless-trial-holds-a-receipt.md)
@@ -204,18 +226,22 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [Coordinators served a new deployment that had taken the place of theirs](newcomer-founds-over-lost-stores.md)
 - [Notes could name cheaper steps than a worker had answered, unseen](notes-understate-steps.md)
 - [An honest judge's objection could free a liar who was leaving](objection-frees-a-leaving-liar.md)
+- [An observer of a rollback stopped counting](observers-stop-counting.md)
 - [After a restore, an old backup was refused as another history](old-backup-is-another-history.md)
 - [Old books gave paid work a new price](old-books-reprice-paid-work.md)
+- [A restore from an old bucket told followers of no fork](old-bucket-passes-for-lossless.md)
 - [Both copies of an older proof or receipt were one block](old-copies-share-a-block.md)
 - [A single coordinator answered from an old disk](old-disk-answers.md)
 - [Old records were believed](old-records-believed.md)
 - [A restore dropped a backup's live job for an older, damaged store](older-damaged-store-drops-a-job.md)
 - [One cell with no leader froze the autoscaler](one-cell-away-freezes-the-autoscaler.md)
+- [One cell's outage hid every cell's workers and verdicts](one-cell-hides-all-lists.md)
 - [One job killed every leader in turn](one-job-kills-every-leader.md)
 - [One valid job killed the workers again and again](one-job-kills-the-workers.md)
 - [One key can spoil an attempt of each job in flight](one-key-spoils-every-job-in-flight.md)
 - [Three keys spoiled nine attempts](one-key-spoils-many-attempts.md)
 - [One liar's false lots made many bundles at once](one-liar-many-bundles.md)
+- [One lie could cost a key its stake in two contracts](one-lie-costs-two-stakes.md)
 - [One job froze the fleet, even once it was cancelled](one-request-freezes-the-fleet.md)
 - [One tag named two chunk functions](one-tag-two-functions.md)
 - [One verdict that could not be shown hid all before it](one-verdict-hides-the-earlier.md)
@@ -224,20 +250,25 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [An elected coordinator hung for ever, and kept the term](opening-hangs.md)
 - [Ordinary files were refused, or got a message that hid the cause](ordinary-files-refused.md)
 - [A worker's slices let a repeated call restart a cancelled job](other-slices-restart-a-job.md)
-- [A claim that was paid in full stood again](paid-claim-stands-again.md)
+- [A paid claim stood again once old files were dropped](paid-claim-stands-again.md)
 - [`market --paid` was ignored for receipts that it had read](paid-is-ignored.md)
 - [A panic in early proving would have ended every term](panic-in-early-proving.md)
 - [A passing store fault hid a circuit's proofs](passing-fault-loses-a-cut-key.md)
 - [A passing store fault voided 512 bans](passing-fault-voids-bans.md)
+- [The payer can take pay that has not been collected](payer-takes-uncollected-pay.md)
 - [A worker that was away across a restore missed payslips](payslips-missed-across-a-restore.md)
 - [Tokens and witnesses travelled in the clear by default](plain-http-by-default.md)
 - [A plain upload did not notice that its witness was rewritten](plain-upload-rewritten.md)
+- [The history of prices outgrew a post](prices-outgrow-a-post.md)
 - [`proof(job)` returned the proof of another statement](proof-of-another-statement.md)
 - [A proxy's own page passed for the service's answer](proxy-page-passes-for-an-answer.md)
+- [A node without old states froze the market](pruned-node-freezes-the-market.md)
 - [Python and TypeScript never finished a write that took over a minute](python-gives-up-on-a-slow-write.md)
+- [Python rounded a fraction in an input file](python-rounds-a-fraction.md)
 - [A node's rate limit stopped all pay, and stalled a restarted relay](rate-limit-stops-pay-and-relay.md)
 - [A tenant that had only read changed its cell](reader-changes-its-cell.md)
 - [Reading one's own circuits forced elections](reading-circuits-forces-elections.md)
+- [Three ways in which rebuilt books paid wrongly](rebuilt-books-pay-wrongly.md)
 - [With many tenants, receipts fell behind and first batches were refused](receipts-fall-behind.md)
 - [Four ways in which a receipt or a trial was put off without end](receipts-wait-without-end.md)
 - [A refused registration stayed refused, and broken uploads kept the first batch out](refusals-outlast-their-cause.md)
@@ -247,6 +278,7 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [A worker that lost its ticket kept its slices](refused-worker-keeps-the-witness.md)
 - [The same `register` gave another verifying key](register-gives-another-key.md)
 - [Python and TypeScript registered with other options than were asked for](register-returns-other-options.md)
+- [A registration could wait for room without end](registration-waits-for-ever.md)
 - [Registrations filled every leader](registrations-fill-every-leader.md)
 - [Any registration put off deleting a retired circuit's keys](registrations-keep-retired-keys.md)
 - [A single coordinator's rehearsal stopped production](rehearsal-in-another-folder.md)
@@ -261,7 +293,9 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [The relay sometimes posted a batch twice](relay-posts-twice.md)
 - [The relay repeated a post that its node would never take](relay-repeats-a-refused-post.md)
 - [The relay stalled near a block's gas, ended on one 429, and was silent with wrong options](relay-stalls.md)
+- [Two more ways in which a restore stopped the relay](relay-stops-after-a-restore.md)
 - [The relay waited for ever at a batch that no transaction can hold](relay-waits-for-a-batch-too-large.md)
+- [A repeated statement stopped a relay of spans](repeat-stops-a-relay-of-spans.md)
 - [A repeated call reported failure although it had worked](repeated-calls-report-failure.md)
 - [A repeated `retry` said `conflict` although it had worked](repeated-retry-says-conflict.md)
 - [A repeated `stake` command waited behind its own transaction](repeated-stake-waits-behind-itself.md)
@@ -269,6 +303,7 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [Stores that a restore had replaced could serve again](replaced-stores-serve-again.md)
 - [A restart waited three seconds for a banned worker](restart-waits-for-a-convict.md)
 - [A restarted autoscaler forgot a rented machine](restarted-autoscaler-forgets-a-machine.md)
+- [A liaison that started again could strand lent workers](restarted-liaison-strands-workers.md)
 - [After the loss of the bucket, a restore dropped proofs that the backup had](restore-drops-what-the-backup-has.md)
 - [`restore` did not list the witnesses that it lost](restore-hides-lost-witnesses.md)
 - [`restore --cell` took a wrong folder for no backup](restore-ignores-a-wrong-folder.md)
@@ -280,8 +315,10 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [A restore from the archive revived a retired circuit](restore-revives-a-retired-circuit.md)
 - [`restore` took another service's backup](restore-takes-another-service.md)
 - [A cell that was restored at a new address stayed down](restored-cell-stays-down.md)
+- [A restored span could prove a batch that had since been replaced or skipped](restored-span-proves-a-replaced-batch.md)
+- [`receipts --resume` skipped receipts behind stand-ins](resume-skips-receipts.md)
 - [A later leader registered a retired circuit again](retired-circuit-comes-back.md)
-- [A revoked token went on reading and writing](revoked-token-lives-on.md)
+- [`token revoke` said "revoked", and the token worked on](revoked-token-lives-on.md)
 - [Stores that came back old at another address went unseen](rollback-at-another-address.md)
 - [A second liar in a spoiled attempt was not named, and could be paid](second-liar-goes-free.md)
 - [A second start cleared the folder under a store's member](second-start-clears-a-store.md)
@@ -290,12 +327,14 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [Reads showed what no mark covered](shown-without-a-mark.md)
 - [A remote signer that reads only `data` signed an empty call](signer-reads-only-data.md)
 - [The client waited for ever on one silent connection](silent-connection.md)
+- [A leader made way for one that was no better](silent-fleet-causes-elections.md)
 - [On a busy fleet, one worker held a job without bound](sitter-holds-a-job-on-a-busy-fleet.md)
 - [A worker kept a witness after its job had ended](slices-outlive-their-job.md)
 - [One cell that was away delayed all pay](slow-cell-delays-all-pay.md)
 - [A slow job and a late trial outlast the simulator's limit](slow-job-outlasts-the-simulator.md)
 - [On a slow link to S3, `register` and `backup` never ended](slow-link-fails-transfers.md)
 - [A damaged page of verdicts left no leader](slow-page-of-verdicts.md)
+- [A slow worker kept a run's roll shut](slow-worker-keeps-the-roll-shut.md)
 - [A slow write was sent twice, and brought a deleted blob back](slow-write-sent-twice.md)
 - [Small calls made the leader read without bound](small-calls-read-without-bound.md)
 - [The soak at 2^18 gates has never passed](soak-takes-load-for-leaks.md)
@@ -303,6 +342,7 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [A span stacked the bad witness of a twin](span-stacks-a-twins-witness.md)
 - [A span could be too large for a transaction](span-too-large-to-post.md)
 - [After a restore, spans covered batches twice, or stopped](spans-after-a-restore.md)
+- [With `span --only`, batches fell behind while other tenants flooded the queue](spans-fall-behind-in-a-flood.md)
 - [A tenant's spans had a quota and a share of their own](spans-have-a-second-quota.md)
 - [Spans left batches out, and `span` exited with 0](spans-leave-batches-out.md)
 - [After `--off` during a span, or a failed span, no span followed](spans-stop-after-off.md)
@@ -314,14 +354,18 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [A trial that waited for a key left its suspect idle](stalled-trial-idles-a-suspect.md)
 - [Both stores went back unseen beside a coordinator that remembered](standby-misses-a-rollback.md)
 - [A standby's own refusals lacked the version header](standby-refusals-lack-the-version.md)
+- [Standbys never followed a cell to its new bucket](standbys-never-follow-a-moved-cell.md)
+- [A cell whose leader lacked CPU lent and borrowed workers](starved-cell-lends.md)
 - [A leader that was short of CPU kept its cell](starved-leader-keeps-its-cell.md)
 - [Stated inputs were `too_large` after a change of leader](stated-batch-too-large.md)
+- [A service could be founded on a stock Garage](stock-garage-is-accepted.md)
 - [A stopped worker left the witness on its disk](stopped-worker-keeps-the-witness.md)
 - [Spools, granted URLs and failed registrations escaped the storage quota](storage-beyond-the-quota.md)
 - [Workers who fetched nothing put off the backstop's copies](strain-puts-off-copies-to-holders.md)
 - [A stranger could choose the example rollup's verifier](stranger-chooses-the-verifier.md)
 - [Strangers who downloaded their copies exhausted the store](strangers-exhaust-the-store.md)
 - [Strangers made the leader compute a first job](strangers-make-the-leader-prove.md)
+- [With nobody proven, a crowd could take every place of a request](strangers-take-every-place.md)
 - [`submit` was refused a witness that an earlier version took](submit-does-not-fall-back.md)
 - [`submit` failed while its circuit was mended](submit-while-mending.md)
 - [After the key for receipts changed, `tally --paid` never passed again](tally-after-a-new-key.md)
@@ -345,6 +389,7 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [A leader that no worker reached kept its cell](unreached-leader-keeps-its-cell.md)
 - [Streams of events that nobody read filled the leader](unread-events-fill-the-leader.md)
 - [One unreadable copy stopped `backup` and `restore`](unreadable-copy-stops-a-restore.md)
+- [One unreadable key or pack stalled all of a tenant's audits](unreadable-input-stalls-audits.md)
 - [`up` and `demo` led on production's stores](up-joins-production.md)
 - [`up` never started again after `token add`](up-loses-its-tokens.md)
 - [`up` with another number of coordinators started an empty service](up-starts-empty-stores.md)
@@ -357,7 +402,9 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [A verifier that was named twice stopped the relay](verifier-named-twice.md)
 - [Some verifiers cannot be deployed under `viaIR`](verifier-via-ir.md)
 - [A repeated PUT could leave a blob on one node](version-is-deleted.md)
+- [A voucher outlived its worker's ban](voucher-outlives-a-ban.md)
 - [`submit --wait` succeeded for a statement that was never proved](wait-for-another-statement.md)
+- [A batch that waited for its span kept tenants out of a bucket with room](waiting-batch-keeps-the-bucket-shut.md)
 - [A run that waited for its cut key seemed to have gone back](waiting-run-shows-no-progress.md)
 - [One bad file lost an acknowledged witness](witness-has-one-copy.md)
 - [`submit` died when its witness was rewritten](witness-rewritten.md)
