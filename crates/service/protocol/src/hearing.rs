@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Serialize;
 
-use crate::api::VerdictSummary;
+use crate::api::{Credit, VerdictSummary};
 use crate::chain::Chain;
 use crate::{Address, Id, JobName, Measure, Payslip, Promised, Settled, Shortfall, SignedReceipt};
 
@@ -14,6 +14,8 @@ pub struct Hearing {
     cases: BTreeMap<Id, BTreeMap<Address, Case>>,
     chain: Chain,
     convicts: BTreeSet<(Address, String, u64)>,
+    /// Those whom a receipt forfeits. A restore may have lost their verdicts.
+    forfeited: BTreeSet<Address>,
 }
 
 struct Case {
@@ -23,6 +25,38 @@ struct Case {
     settled: BTreeSet<Settled>,
     /// If a contract's books have the run, what they pay for it, where they know that.
     counted: Option<Option<u64>>,
+    twin: Twin,
+}
+
+/// What was paid under a run's other name. Lines that one receipt leaves unchecked may be paid by a
+/// second, and after a restore the run may end again with all of them earned.
+#[derive(Default)]
+struct Twin {
+    first: Option<Payslip>,
+    settled: BTreeSet<Settled>,
+    counted: u64,
+}
+
+impl Twin {
+    fn of(run: Id) -> Id {
+        Id(run.0.map(|byte| !byte))
+    }
+
+    /// What is left of a claim for this `cost`, if the twin's has been `granted` so much just now.
+    fn leaves(&self, cost: u64, has_receipt: bool, granted: u64) -> u64 {
+        let claimed = Settled::total(&self.settled).saturating_add(granted);
+        match &self.first {
+            first if has_receipt => {
+                let earned = first.as_ref().map_or(0, Payslip::earned);
+                cost.saturating_sub(claimed.max(self.counted).max(earned))
+            }
+            Some(first) => {
+                let unchecked = first.lines.iter().filter(|it| it.2 == Credit::Unchecked);
+                cost.min(first.cost(unchecked.map(|it| it.1)).saturating_sub(claimed))
+            }
+            None => cost,
+        }
+    }
 }
 
 /// What a worker is owed for one run.
@@ -52,35 +86,53 @@ impl Hearing {
     pub fn new(promises: BTreeMap<(Address, Id), Promised>) -> Self {
         let mut cases = BTreeMap::<_, BTreeMap<_, _>>::new();
         for ((worker, run), promised) in promises {
-            let (paid, settled, counted) = Default::default();
-            cases.entry(run).or_default().insert(worker, Case { promised, paid, settled, counted });
+            let (paid, settled, counted, twin) = Default::default();
+            cases
+                .entry(run)
+                .or_default()
+                .insert(worker, Case { promised, paid, settled, counted, twin });
         }
-        Self { cases, chain: Chain::default(), convicts: BTreeSet::new() }
+        Self { cases, chain: Chain::default(), convicts: [].into(), forfeited: [].into() }
     }
 
     /// In the order in which they were paid. The caller checks signatures.
     pub fn add_receipt(&mut self, signed: &SignedReceipt) {
         self.chain.add(signed);
+        for account in &signed.receipt.workers {
+            let forfeits = account.lines.iter().any(|line| line.credit == Credit::Forfeited);
+            self.forfeited.extend(forfeits.then_some(account.worker));
+        }
         for (&worker, case) in self.cases.get_mut(&signed.receipt.run).into_iter().flatten() {
             case.paid.push(Payslip::of(&signed.receipt, worker));
+        }
+        for (&worker, case) in
+            self.cases.get_mut(&Twin::of(signed.receipt.run)).into_iter().flatten()
+        {
+            case.twin.first.get_or_insert_with(|| Payslip::of(&signed.receipt, worker));
         }
     }
 
     /// One that is given twice counts once.
     pub fn add_settled(&mut self, claim: Settled) {
+        if let Some(case) = self.case(claim.worker, Twin::of(claim.run)) {
+            case.twin.settled.insert(claim.clone());
+        }
         if let Some(case) = self.case(claim.worker, claim.run) {
             case.settled.insert(claim);
         }
     }
 
-    /// Those of this worker's notes.
+    /// Those of this worker's notes, under both their names.
     pub fn runs(&self, worker: Address) -> Vec<Id> {
-        self.cases.iter().filter(|it| it.1.contains_key(&worker)).map(|it| *it.0).collect()
+        let own = self.cases.iter().filter(|it| it.1.contains_key(&worker));
+        own.flat_map(|(&run, _)| [run, Twin::of(run)]).collect()
     }
 
     /// A contract pays this `cost`, by a receipt that need not be among those added.
     pub fn add_counted(&mut self, worker: Address, run: Id, cost: Option<u64>) {
         self.case(worker, run).into_iter().for_each(|case| case.counted = Some(cost));
+        let other = self.case(worker, Twin::of(run));
+        other.into_iter().for_each(|case| case.twin.counted = cost.unwrap_or(0));
     }
 
     fn case(&mut self, worker: Address, run: Id) -> Option<&mut Case> {
@@ -95,8 +147,9 @@ impl Hearing {
     /// What a market that `pays` so owes, and the runs that may yet get a receipt.
     pub fn decide(self, pays: Measure) -> (Vec<Owed>, Vec<JobName>) {
         let (mut owed, mut without_receipt) = (Vec::new(), Vec::new());
+        let mut granted = BTreeMap::new();
         for (worker, case) in self.cases.into_values().flatten() {
-            let Case { mut promised, mut paid, settled, counted } = case;
+            let Case { mut promised, mut paid, settled, counted, twin } = case;
             if counted == Some(None) && paid.is_empty() {
                 without_receipt.push(promised.job);
                 continue;
@@ -113,7 +166,8 @@ impl Hearing {
             let (in_full, JobName { tenant, batch, .. }) = (paid.is_empty(), &promised.job);
             // A liar has only one verdict.
             let mut verdicts = self.convicts.iter().filter(|it| it.0 == worker);
-            let is_liar = verdicts.any(|it| in_full || (&it.1, it.2) == (tenant, *batch));
+            let is_liar = verdicts.any(|it| in_full || (&it.1, it.2) == (tenant, *batch))
+                || in_full && self.forfeited.contains(&worker);
             // Or the receipt that has judged its answers is not here.
             if is_liar || in_full && counted.is_some() {
                 promised.void_accepted();
@@ -130,7 +184,14 @@ impl Hearing {
             if let cost @ 1.. = Settled::rest(counted.unwrap_or(0), &settled) {
                 settled.insert(Settled { cost, in_full: true, ..Settled::default() });
             }
-            if let Some(shortfall) = promised.shortfall_after(first, later, &settled, pays) {
+            if let Some(mut shortfall) = promised.shortfall_after(first, later, &settled, pays) {
+                let (run, whole) = (promised.job.run, shortfall.cost);
+                let just_now = granted.get(&(worker, Twin::of(run))).copied().unwrap_or(0);
+                shortfall.cost = twin.leaves(whole, !in_full, just_now);
+                if shortfall.cost == 0 && whole > 0 {
+                    continue;
+                }
+                granted.insert((worker, run), shortfall.cost);
                 let (job, lost) = (promised.job, lost.is_some());
                 let beyond = paid.first().map(Payslip::earned).max(counted);
                 let in_full = beyond.is_none();
@@ -144,8 +205,65 @@ impl Hearing {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::api::{Credit, Receipt, ReceiptLine, WorkerReceipt};
-    use crate::{Identity, Note, Says};
+    use crate::api::{Receipt, ReceiptLine, WorkerReceipt};
+    use crate::{Accepted, Closed, Identity, Note, Says, Stamp, Terms};
+
+    #[test]
+    fn lines_that_were_cleared_late_are_paid_once_though_their_run_ends_again() {
+        let (worker, run) = Default::default();
+        let [unchecked, late, again] =
+            [(run, Credit::Unchecked), (Twin::of(run), Credit::Redone), (run, Credit::Redone)].map(
+                |(run, credit)| {
+                    let workers = vec![WorkerReceipt {
+                        worker,
+                        lines: vec![ReceiptLine { chunk: 0, barrier: 0, credit }],
+                    }];
+                    let (tenant, steps) = ("north".into(), vec!["wires".into()]);
+                    Receipt { tenant, run, steps, costs: vec![10], workers, ..Receipt::default() }
+                },
+            );
+        let notes = [&unchecked, &late, &again].map(|it| {
+            let job = JobName { tenant: String::new(), batch: 0, run: it.run };
+            Note { worker, job, says: Says::Payslip(Payslip::of(it, worker)), terms: None }
+        });
+        for paid in [&[&unchecked, &late, &again][..], &[&unchecked, &again], &[&again]] {
+            let mut hearing = Hearing::new(Promised::gather(&notes));
+            for &receipt in paid {
+                hearing.add_receipt(&SignedReceipt::sign(
+                    &Identity::from_seed([1; 32]),
+                    receipt.clone(),
+                ));
+            }
+            let owed: u64 =
+                hearing.decide(Measure::Earned).0.iter().map(|it| it.shortfall.cost).sum();
+            assert_eq!(owed, if paid.len() == 2 { 10 } else { 0 });
+        }
+    }
+
+    #[test]
+    fn a_lost_run_owes_nothing_to_a_worker_whom_any_receipt_forfeits() {
+        let (worker, run) = (Address::default(), Id([1; 16]));
+        let is_owed = |credit| {
+            let lines = vec![ReceiptLine { chunk: 0, barrier: 0, credit }];
+            let other = Receipt {
+                tenant: "north".into(),
+                workers: vec![WorkerReceipt { worker, lines }],
+                ..Receipt::default()
+            };
+            let terms = Some(Terms { costs: vec![10], ..Terms::default() });
+            let closed =
+                Closed { stamp: Stamp { at: 1, ..Stamp::default() }, receipts: 0, last: None };
+            let notes =
+                [Says::Accepted(vec![Accepted(0, 0, 1)]), Says::Closed(closed)].map(|says| {
+                    let job = JobName { tenant: String::new(), batch: 0, run };
+                    Note { worker, job, says, terms: terms.clone() }
+                });
+            let mut hearing = Hearing::new(Promised::gather(&notes));
+            hearing.add_receipt(&SignedReceipt::sign(&Identity::from_seed([1; 32]), other));
+            !hearing.decide(Measure::Earned).0.is_empty()
+        };
+        assert_eq!([Credit::Used, Credit::Forfeited].map(is_owed), [true, false]);
+    }
 
     #[test]
     fn a_second_receipt_is_owed_beyond_what_the_contract_paid_by_the_first() {
