@@ -101,6 +101,14 @@ impl Settled {
         earned.min(most.unwrap_or(earned)).saturating_sub(Self::advance(claims))
     }
 
+    /// Whether it says nothing of `beyond`, and was against another receipt of its run than the one
+    /// with this `number`, which `lacks` some answers. That one pays for the same work, so the claim
+    /// is set off as if it were in full.
+    pub fn is_against_another(&self, number: u64, lacks: impl Fn(&(u32, u32)) -> bool) -> bool {
+        let is_same = self.missing.is_empty() || self.missing.iter().any(lacks);
+        !self.in_full && self.beyond.is_none() && !(self.receipt == number && is_same)
+    }
+
     /// The part of their total that is set off against the run's receipt.
     fn advance<'a>(claims: impl IntoIterator<Item = &'a Self>) -> u64 {
         Self::total(claims.into_iter().filter(|claim| claim.in_full))

@@ -7,7 +7,7 @@ use anyhow::Result;
 use redb::{ReadableTable, Table, TableDefinition, WriteTransaction};
 use serde::{Deserialize, Serialize};
 use shardproof_circuit::Digest;
-use shardproof_protocol::{Address, Id, Settled, api::NumberedReceipt};
+use shardproof_protocol::{Address, Id, Payslip, Settled, api::NumberedReceipt};
 
 use super::EARNED;
 
@@ -27,6 +27,9 @@ pub(super) struct Entry {
     pub(super) is_paid: bool,
     /// Those that were paid by hand.
     pub(super) claims: BTreeSet<Settled>,
+    /// Those of them that [count as paid in full](Settled::is_against_another).
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub(super) against_another: BTreeSet<Settled>,
 }
 
 impl Entry {
@@ -39,6 +42,13 @@ impl Entry {
         let receipt = &first.receipt.receipt;
         for account in &receipt.workers {
             self.raise(account.worker, receipt.earned(account.worker), price);
+        }
+        for claim in &self.claims {
+            let lines = Payslip::of(receipt, claim.worker).lines;
+            let lacks = |at: &_| !lines.iter().any(|it| (it.0, it.1) == *at && it.2.is_earned());
+            if claim.is_against_another(first.number, lacks) {
+                self.against_another.insert(claim.clone());
+            }
         }
         Self { receipt: Some((first.cell(), first.number, first.receipt.digest)), ..self }
     }
@@ -63,7 +73,11 @@ impl Entry {
     /// What the contract is to pay each worker, in wei.
     pub(super) fn dues(&self) -> impl Iterator<Item = (Address, U256)> {
         self.costs.iter().filter(|_| !self.is_paid).map(|&(worker, cost)| {
-            let owed = Settled::rest(cost, self.claims.iter().filter(|it| it.worker == worker));
+            let own = self.claims.iter().filter(|it| it.worker == worker).map(|it| Settled {
+                in_full: it.in_full || self.against_another.contains(it),
+                ..it.clone()
+            });
+            let owed = Settled::rest(cost, &Vec::from_iter(own));
             (worker, U256::from(owed) * U256::from(self.price))
         })
     }
