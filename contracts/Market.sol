@@ -24,7 +24,7 @@ contract Market {
     uint256 private immutable stakeSize;
     uint40 private immutable unbonding;
     uint40 private immutable window;
-    /// Posts the roots of pay. It can move no stake.
+    /// Posts pay. It can move no stake, and no pay that it has posted.
     address private immutable payer;
 
     mapping(address => Worker) public workers;
@@ -32,13 +32,13 @@ contract Market {
     address[] private staked;
     address[] private accused;
 
-    /// All that has come in for pay, and all that has gone out. Stakes are no part of either.
+    /// All that has come in for pay, and all that was posted. Stakes are no part of either.
     uint256 private funded;
-    uint256 private collected;
+    uint256 private allEarned;
     bytes32 private latestRoot;
     uint40 private postedAt;
     uint128 private price;
-    mapping(bytes32 => bool) public isRoot;
+    mapping(address => uint256) public earned;
     mapping(address => uint256) public paid;
 
     event Changed(address indexed worker);
@@ -63,8 +63,8 @@ contract Market {
         return (panel, quorum, stakeSize, unbonding, window, payer);
     }
 
-    function payroll() external view returns (bytes32, uint40, uint128, uint256) {
-        return (latestRoot, postedAt, price, funded);
+    function payroll() external view returns (bytes32, uint40, uint128, uint256, uint256) {
+        return (latestRoot, postedAt, price, funded, allEarned);
     }
 
     /// A page of the workers that ever staked, or of those that were ever accused.
@@ -113,7 +113,8 @@ contract Market {
         send(w.owner, stakeSize);
     }
 
-    /// `votes` has 85 bytes for each judge: its address, and its signature of `truth` as the reply.
+    /// `votes` has 150 bytes for each judge: its address, its signature of `truth` as the reply, and its warrant.
+    /// That names the worker and this contract, so the vote counts against nobody else and nowhere else.
     function accuse(address worker, bytes32 request, bytes32 lie, bytes calldata signature, bytes32 truth, bytes calldata votes) external {
         Worker storage w = workers[worker];
         require(w.stake == Stake.Held && (w.freeAt == 0 || block.timestamp < w.freeAt), "nothing is at stake");
@@ -121,7 +122,7 @@ contract Market {
         require(w.slashAt == 0, "it is accused already");
         require(lie != truth, "the judges agree with the worker");
         requireSigned(worker, "shardproof/1/reply", abi.encode(request, lie), signature);
-        requireQuorum(abi.encode(request, truth), votes);
+        requireQuorum(worker, abi.encode(request, truth), votes);
         w.slashAt = uint40(block.timestamp) + window;
         // A judge objects until it has the bundle, and that must not let a stake go which was almost free.
         if (w.freeAt != 0) w.freeAt = uint40(block.timestamp) + unbonding;
@@ -163,30 +164,30 @@ contract Market {
         emit Changed(worker);
     }
 
-    /// A leaf is all that its worker has ever earned, and `total` is all that may have to be paid. No root is taken back.
-    /// `price_` only informs: it is today's, in wei for a microsecond of one core.
-    function post(bytes32 root, uint256 total, uint128 price_) external payable {
+    /// Raises all that each key has ever earned to its sum. No post lowers that, so none can take pay back.
+    /// `root` and `price_` only inform: they name the market's sheet of pay, and today's wei for a microsecond of one core.
+    function post(bytes32 root, uint128 price_, address[] calldata keys, uint256[] calldata sums) external payable {
         require(msg.sender == payer, "only the payer may post");
+        require(keys.length == sums.length, "each key needs a sum");
+        uint256 total = allEarned;
+        for (uint256 i = 0; i < keys.length; i++) {
+            uint256 before = earned[keys[i]];
+            if (sums[i] <= before) continue;
+            require(before != 0 || workers[keys[i]].stake != Stake.None, "this key has no owner");
+            total += sums[i] - before;
+            earned[keys[i]] = sums[i];
+        }
         funded += msg.value;
         require(funded >= total, "the pay is not funded");
-        isRoot[root] = true;
-        (latestRoot, postedAt, price) = (root, uint40(block.timestamp), price_);
+        (allEarned, latestRoot, postedAt, price) = (total, root, uint40(block.timestamp), price_);
         emit Posted(root, total);
     }
 
-    /// Anybody may send an owner the part of `earned` that it has not had.
-    function collect(address worker, uint256 earned, bytes32[] calldata path) external {
-        // A leaf has 52 bytes and a node 64, so neither passes for the other.
-        bytes32 node = keccak256(abi.encodePacked(worker, earned));
-        for (uint256 i = 0; i < path.length; i++) {
-            node = keccak256(node < path[i] ? abi.encode(node, path[i]) : abi.encode(path[i], node));
-        }
-        require(isRoot[node], "no such pay was posted");
-        require(workers[worker].stake != Stake.None, "this key has no owner");
-        require(earned > paid[worker], "that has been collected");
-        uint256 due = earned - paid[worker];
-        require(due <= funded - collected, "the pay is not funded");
-        (paid[worker], collected) = (earned, collected + due);
+    /// Anybody may send an owner the pay that it has not had.
+    function collect(address worker) external {
+        uint256 due = earned[worker] - paid[worker];
+        require(due > 0, "all its pay has been collected");
+        paid[worker] += due;
         emit Collected(worker, due);
         send(workers[worker].owner, due);
     }
@@ -195,14 +196,16 @@ contract Market {
         return w.slashAt != 0 && w.objections == 0;
     }
 
-    function requireQuorum(bytes memory reply, bytes calldata votes) private view {
-        require(votes.length % 85 == 0 && votes.length / 85 >= quorum, "too few votes");
+    function requireQuorum(address worker, bytes memory reply, bytes calldata votes) private view {
+        require(votes.length % 150 == 0 && votes.length / 150 >= quorum, "too few votes");
+        bytes memory warrant = abi.encodePacked(block.chainid, address(this), worker, reply);
         uint8 voters;
-        for (uint256 start = 0; start < votes.length; start += 85) {
-            address judge = address(bytes20(votes[start:start + 20]));
+        for (; votes.length > 0; votes = votes[150:]) {
+            address judge = address(bytes20(votes[:20]));
             require(judgeBit[judge] & ~voters != 0, "a vote is repeated, or is no judge's");
             voters |= judgeBit[judge];
-            requireSigned(judge, "shardproof/1/reply", reply, votes[start + 20:start + 85]);
+            requireSigned(judge, "shardproof/1/reply", reply, votes[20:85]);
+            requireSigned(judge, "shardproof/1/vote", warrant, votes[85:150]);
         }
     }
 

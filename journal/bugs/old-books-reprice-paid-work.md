@@ -16,6 +16,6 @@ And it counted whatever a worker had collected as earned, which paid lost receip
 
 **Cost.** [About 7 bytes](prices-outgrow-a-post.md) in each post for each cell and change of price. A rebuild needs a node that has the last post's block.
 
-**Still open.** Posts of earlier versions have no prices. If earlier books had several, their receipts are rebuilt at the last.
+Posts of earlier versions have no prices, so [the upgrade works them out](upgraded-books-forget-their-prices.md).
 
 **Tests.** `rebuilt_books_keep_the_price_that_each_receipt_was_paid_at`, and the unit tests of `prices.rs` and `books/`.

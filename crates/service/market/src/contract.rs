@@ -18,6 +18,8 @@ pub use calls::Worker;
 
 /// About 2.5 million gas, which any node allows a call.
 const PAGE: usize = 400;
+/// What `payroll` returns. In the first version it lacks the last word.
+const PAYROLL_BYTES: usize = 5 * 32;
 const LONGEST_TICKET: Duration = Duration::from_secs(24 * 3600);
 
 /// The contract's interface.
@@ -30,11 +32,11 @@ pub mod calls {
         function terms() view returns (
             address[] judges, uint256 quorum, uint256 stake, uint64 unbonding, uint64 window, address payer
         );
-        function payroll() view returns (bytes32 root, uint64 postedAt, uint128 price, uint256 funded);
+        function payroll() view returns (bytes32 root, uint64 postedAt, uint128 price, uint256 funded, uint256 allEarned);
         function list(bool onlyAccused, uint256 from, uint256 most) view returns (address[] keys, Worker[] states);
         function workers(address worker) view returns (Worker);
         function admitted(address worker) view returns (bool);
-        function isRoot(bytes32 root) view returns (bool);
+        function earned(address worker) view returns (uint256);
         function paid(address worker) view returns (uint256);
         function stake(address worker, bytes consent) payable;
         function unbond(address worker);
@@ -43,6 +45,15 @@ pub mod calls {
         function object(address worker, bool objects);
         function objectToAll(address[] keys);
         function slash(address worker);
+        function post(bytes32 root, uint128 price, address[] keys, uint256[] sums) payable;
+        function collect(address worker);
+    }
+}
+
+/// Where the contract's [first version](Terms::is_first_version) differs.
+pub(crate) mod first_calls {
+    alloy_sol_types::sol! {
+        function isRoot(bytes32 root) view returns (bool);
         function post(bytes32 root, uint256 total, uint128 price) payable;
         function collect(address worker, uint256 earned, bytes32[] path);
     }
@@ -100,6 +111,10 @@ impl Worker {
 pub struct Terms {
     /// The id of its chain.
     pub chain: u64,
+    /// Its own.
+    pub address: Account,
+    /// Such a contract keeps only Merkle roots of pay, and takes votes without warrants.
+    pub is_first_version: bool,
     /// In the order of their bits.
     pub judges: Vec<Address>,
     /// How many votes an accusation needs.
@@ -171,9 +186,13 @@ impl Contract {
     /// `None` if the node has no contract there.
     pub(crate) async fn terms_if_deployed(&self) -> Result<Option<Terms>> {
         let chain = self.node.get_chain_id().await.map_err(|error| self.describe(error))?;
-        let terms = self.read_if_deployed(self.latest().await?, calls::termsCall {}).await?;
-        Ok(terms.map(|terms| Terms {
+        let block = self.latest().await?;
+        let terms = self.read_if_deployed(block, calls::termsCall {}).await?;
+        let payroll = self.answer(block, calls::payrollCall {}).await?;
+        Ok(terms.filter(|_| !payroll.is_empty()).map(|terms| Terms {
             chain,
+            address: self.address,
+            is_first_version: payroll.len() < PAYROLL_BYTES,
             judges: terms.judges.iter().map(|judge| Address(judge.into_array())).collect(),
             quorum: terms.quorum.saturating_to(),
             stake: terms.stake,
@@ -211,7 +230,14 @@ impl Contract {
 
     /// That of the last post, in wei for a microsecond of one core.
     pub async fn price(&self) -> Result<u128> {
-        Ok(self.read(self.latest().await?, calls::payrollCall {}).await?.price)
+        Ok(self.payroll(self.latest().await?).await?.price)
+    }
+
+    pub(crate) async fn payroll(&self, at: Block) -> Result<calls::payrollReturn> {
+        let mut answer = Vec::from(self.answer(at, calls::payrollCall {}).await?);
+        ensure!(!answer.is_empty(), self.missing());
+        answer.resize(PAYROLL_BYTES.min(answer.len() + 32), 0);
+        calls::payrollCall::abi_decode_returns(&answer).context("cannot read the payroll")
     }
 
     pub(crate) async fn latest(&self) -> Result<Block> {
@@ -296,12 +322,20 @@ impl Contract {
     }
 
     async fn read_if_deployed<C: SolCall>(&self, at: Block, call: C) -> Result<Option<C::Return>> {
-        let what = || format!("cannot read {} of {}", C::SIGNATURE, self.address);
+        let answer = self.answer(at, call).await?;
+        let decode = || C::abi_decode_returns(&answer).with_context(|| self.unread::<C>());
+        (!answer.is_empty()).then(decode).transpose()
+    }
+
+    fn unread<C: SolCall>(&self) -> String {
+        format!("cannot read {} of {}", C::SIGNATURE, self.address)
+    }
+
+    async fn answer<C: SolCall>(&self, at: Block, call: C) -> Result<Bytes> {
         let request =
             TransactionRequest::default().to(self.address).input(call.abi_encode().into());
         let answer = self.node.call(request).block(at.id()).await;
-        let answer = answer.map_err(|error| self.describe(error)).with_context(what)?;
-        (!answer.is_empty()).then(|| C::abi_decode_returns(&answer).with_context(what)).transpose()
+        answer.map_err(|error| self.describe(error)).with_context(|| self.unread::<C>())
     }
 
     fn missing(&self) -> anyhow::Error {

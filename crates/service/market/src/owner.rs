@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
-use alloy_primitives::{TxHash, U256};
+use alloy_primitives::{B256, TxHash, U256};
 use alloy_sol_types::SolValue;
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use shardproof_accountable::Domain;
 use shardproof_protocol::{Address, Identity, SignedNote};
 use tokio::time::{sleep, timeout};
 
+use crate::contract::first_calls;
 use crate::sheet::root_of;
 use crate::{Contract, Counter, Pay, Standing, Wallet, Worker, calls, ether};
 
@@ -38,15 +39,23 @@ pub async fn deposit(
     unless_done(sent, async || Ok(contract.worker(worker).await?.owner == wallet.account())).await
 }
 
-/// What the market says, with nothing as posted that the contract lacks. A reorganization may have
-/// undone a post, or the market may lie.
-pub async fn pay(contract: &Contract, market: &Counter, worker: Address) -> Result<Pay> {
-    let pay = market.pay(worker).await?;
-    let call = calls::isRootCall { root: root_of(worker, pay.posted, &pay.path) };
-    Ok(match contract.read(contract.latest().await?, call).await? {
-        true => pay,
-        false => Pay { earned: pay.earned, ..Pay::default() },
-    })
+/// All of this worker's pay that is in the contract, in wei, and the path to it if the contract keeps
+/// only roots. Such a one cannot tell without the `market`.
+pub async fn posted(
+    contract: &Contract,
+    market: Option<&Counter>,
+    worker: Address,
+) -> Result<Option<(U256, Option<Vec<B256>>)>> {
+    if !contract.terms().await?.is_first_version {
+        let call = calls::earnedCall { worker: worker.0.into() };
+        return Ok(Some((contract.read(contract.latest().await?, call).await?, None)));
+    }
+    let Some(market) = market else { return Ok(None) };
+    let Pay { posted, path, .. } = market.pay(worker).await?;
+    // A reorganization may have undone a post, or the market may lie.
+    let call = first_calls::isRootCall { root: root_of(worker, posted, &path) };
+    let is_posted = contract.read(contract.latest().await?, call).await?;
+    Ok(Some((if is_posted { posted } else { U256::ZERO }, Some(path))))
 }
 
 /// Gives the market back what it has lost of these payslips, and waits for their post if that is near.
@@ -73,17 +82,23 @@ pub async fn remind(market: &Counter, worker: Address, notes: &[SignedNote]) -> 
 pub async fn collect(
     contract: &Contract,
     wallet: &Wallet,
-    market: &Counter,
+    market: Option<&Counter>,
     worker: Address,
 ) -> Result<U256> {
     staked(contract, worker).await?;
-    let pay = pay(contract, market, worker).await?;
-    let due = pay.posted.saturating_sub(contract.paid(worker).await?);
+    let posted = posted(contract, market, worker).await?;
+    let (earned, path) =
+        posted.context("this contract keeps only roots of pay: give --market-url")?;
+    let (due, key) = (earned.saturating_sub(contract.paid(worker).await?), worker.0.into());
     if !due.is_zero() {
-        let call =
-            calls::collectCall { worker: worker.0.into(), earned: pay.posted, path: pay.path };
-        let sent = wallet.send(contract, call, U256::ZERO).await;
-        unless_done(sent, async || Ok(contract.paid(worker).await? >= pay.posted)).await?;
+        let sent = match path {
+            None => wallet.send(contract, calls::collectCall { worker: key }, U256::ZERO).await,
+            Some(path) => {
+                let call = first_calls::collectCall { worker: key, earned, path };
+                wallet.send(contract, call, U256::ZERO).await
+            }
+        };
+        unless_done(sent, async || Ok(contract.paid(worker).await? >= earned)).await?;
     }
     Ok(due)
 }

@@ -1,10 +1,13 @@
 //! A judge's vote is an ordinary reply: its signature of the true answer to the disputed request.
 //! So a false vote is a lie, which the usual bundle convicts.
 
+use alloy_primitives::U256;
 use serde::{Deserialize, Serialize};
 use shardproof_accountable::Domain;
 use shardproof_circuit::Digest;
 use shardproof_protocol::{Address, Identity, Signature};
+
+use crate::Terms;
 
 /// That a worker signed one answer, where another is true. `evidence verify --json` prints it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,6 +36,9 @@ pub struct Vote {
     /// The judge's, over the worker too. An accusation makes `signature` public, and without this
     /// a liar could send such old votes against itself, until the market had no room for real ones.
     pub seal: Signature,
+    /// The same over the chain and the contract too, which checks it. It is added when the vote is sent.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub warrant: Option<Signature>,
 }
 
 impl Charge {
@@ -43,6 +49,10 @@ impl Charge {
     fn sealed(&self) -> Vec<u8> {
         [&self.worker.0[..], &self.reply(self.truth)].concat()
     }
+
+    fn warranted(&self, Terms { chain, address, .. }: &Terms) -> Vec<u8> {
+        [&U256::from(*chain).to_be_bytes::<32>()[..], &address[..], &self.sealed()].concat()
+    }
 }
 
 impl Vote {
@@ -50,13 +60,34 @@ impl Vote {
     pub fn sign(judge: &Identity, charge: Charge) -> Self {
         let signature = judge.sign(Domain::Reply, &charge.reply(charge.truth));
         let seal = judge.sign(Domain::Vote, &charge.sealed());
-        Self { charge, judge: judge.address(), signature, seal }
+        Self { charge, judge: judge.address(), signature, seal, warrant: None }
+    }
+
+    /// The same with a warrant for this contract.
+    pub fn cast(judge: &Identity, charge: Charge, contract: &Terms) -> Self {
+        let warrant = Some(judge.sign(Domain::Vote, &charge.warranted(contract)));
+        Self { warrant, ..Self::sign(judge, charge) }
+    }
+
+    /// As this contract takes it, if it does.
+    pub(crate) fn fit(self, contract: &Terms) -> Option<Self> {
+        if contract.is_first_version {
+            return Some(Self { warrant: None, ..self });
+        }
+        let body = self.charge.warranted(contract);
+        self.warrant?.is_by(self.judge, Domain::Vote, &body).then_some(self)
+    }
+
+    /// Its part of an accusation's `votes`.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let signatures = [self.signature].into_iter().chain(self.warrant);
+        self.judge.0.into_iter().chain(signatures.flat_map(|it| it.0)).collect()
     }
 
     /// Whether the worker and the judge have signed different answers to one request, and the judge
     /// has named that worker.
     pub(crate) fn is_sound(&self) -> bool {
-        let Self { charge, judge, signature, seal } = self;
+        let Self { charge, judge, signature, seal, .. } = self;
         charge.lie != charge.truth
             && charge.signature.is_by(charge.worker, Domain::Reply, &charge.reply(charge.lie))
             && signature.is_by(*judge, Domain::Reply, &charge.reply(charge.truth))

@@ -37,7 +37,7 @@ enum Action {
     Status {
         #[command(flatten)]
         worker: Whose,
-        /// Where `shardproof market` listens. Without it, only pay that was collected is shown.
+        /// Where `shardproof market` listens. Without it, only what the contract knows is shown.
         #[arg(long, env = "SHARDPROOF_MARKET_URL")]
         market_url: Option<Url>,
         #[command(flatten)]
@@ -49,9 +49,9 @@ enum Action {
     Collect {
         #[command(flatten)]
         worker: Whose,
-        /// Where `shardproof market` listens.
+        /// Where `shardproof market` listens. Only a contract that keeps Merkle roots needs it.
         #[arg(long, env = "SHARDPROOF_MARKET_URL")]
-        market_url: Url,
+        market_url: Option<Url>,
         #[command(flatten)]
         payment: Payment,
     },
@@ -144,16 +144,16 @@ async fn act(action: Action, output: Output) -> Result<Outcome> {
         }
         Action::Collect { worker, market_url, payment } => {
             let ((contract, wallet), market) =
-                (payment.open(worker.notes())?, Counter::new(&market_url)?);
+                (payment.open(worker.notes())?, market_url.as_ref().map(Counter::new).transpose()?);
             let (record, worker) = (worker.dir.join(RECORD_FILE), worker.address()?);
-            if record.exists() {
+            if let Some(market) = market.as_ref().filter(|_| record.exists()) {
                 let reminded =
-                    async { owner::remind(&market, worker, &read_payslips(&record)?).await };
+                    async { owner::remind(market, worker, &read_payslips(&record)?).await };
                 if let Err(error) = reminded.await {
                     tracing::warn!("the market may lack pay from before a restore: {error:#}");
                 }
             }
-            let wei = owner::collect(&contract, &wallet, &market, worker).await?;
+            let wei = owner::collect(&contract, &wallet, market.as_ref(), worker).await?;
             let text = format_args!("sent {} to the owner", ether(wei));
             output.yes(json!({ "collected": wei.to_string() }), text)
         }
@@ -179,8 +179,10 @@ async fn status(
 ) -> Result<Outcome> {
     let terms = contract.terms().await?;
     let (state, paid) = (contract.worker(worker).await?, contract.paid(worker).await?);
-    let pay = match market {
-        Some(url) => Some(owner::pay(contract, &Counter::new(&url)?, worker).await?),
+    let market = market.as_ref().map(Counter::new).transpose()?;
+    let posted = owner::posted(contract, market.as_ref(), worker).await?;
+    let earned = match market {
+        Some(market) => Some(market.pay(worker).await?.earned),
         None => None,
     };
     let (standing, objections) = (state.standing(), state.objections.count_ones());
@@ -193,8 +195,7 @@ async fn status(
     if objections > 0 {
         text += &format!("\nit was accused, and the judges that object are {objections}");
     }
-    let due = pay.as_ref().map(|pay| pay.posted.saturating_sub(paid));
-    let earned = pay.map(|pay| pay.earned);
+    let due = posted.map(|(posted, _)| posted.saturating_sub(paid));
     for (name, wei) in [("earned", earned), ("collected", Some(paid)), ("ready to collect", due)] {
         text.extend(wei.map(|wei| format!("\n{name}: {}", ether(wei))));
     }

@@ -1,6 +1,6 @@
 //! Each guard of the contract, with no service.
 
-use alloy_primitives::{B256, Bytes, keccak256};
+use alloy_primitives::{B256, Bytes};
 use alloy_sol_types::{SolCall, SolValue};
 use anyhow::Result;
 use shardproof_accountable::Domain;
@@ -8,7 +8,7 @@ use shardproof_circuit::Digest;
 use shardproof_lab::scratch::Scratch;
 use shardproof_lab::staking::{Chain, STAKE, WINDOW_SECONDS, wallet, within};
 use shardproof_market::calls::*;
-use shardproof_market::{Contract, Standing, U256, owner, parse_units};
+use shardproof_market::{Charge, Contract, Standing, Terms, U256, Vote, owner, parse_units};
 use shardproof_protocol::{Address, Identity, KeyFile, Reply};
 
 use crate::{assert_refused, repository};
@@ -19,6 +19,7 @@ const REQUEST: Digest = Digest([1; 32]);
 struct Court {
     chain: Chain,
     contract: Contract,
+    terms: Terms,
     address: Address,
     judges: Vec<Identity>,
     payer: Identity,
@@ -31,25 +32,10 @@ fn stake() -> U256 {
     parse_units(STAKE, 18).unwrap()
 }
 
-fn signed(key: &Identity, answer: &'static str) -> [u8; 65] {
-    Reply::sign(key, REQUEST, answer.into()).signature().0
-}
-
-/// The worker has signed "lie", and each of `judges` has signed `truth`.
-fn accusation<'a>(
-    worker: &Identity,
-    judges: impl IntoIterator<Item = &'a Identity>,
-    truth: &'static str,
-) -> accuseCall {
-    let vote = |judge: &Identity| [&judge.address().0[..], &signed(judge, truth)].concat();
-    accuseCall {
-        worker: worker.address().0.into(),
-        request: REQUEST.0.into(),
-        lie: Digest::of(b"lie").0.into(),
-        signature: signed(worker, "lie").into(),
-        truth: Digest::of(truth.as_bytes()).0.into(),
-        votes: judges.into_iter().flat_map(vote).collect(),
-    }
+fn post(sums: &[(Address, U256)]) -> postCall {
+    let (keys, sums) =
+        sums.iter().map(|it| (alloy_primitives::Address::from(it.0.0), it.1)).unzip();
+    postCall { root: B256::ZERO, price: 1, keys, sums }
 }
 
 impl Court {
@@ -61,7 +47,29 @@ impl Court {
         }
         let [payer, owner, stranger] = [(); 3].map(|()| judges.pop().unwrap());
         let (address, contract) = chain.deploy(&payer, &judges, &[]).await.unwrap();
-        Self { chain, contract, address, judges, payer, owner, stranger, _dir: dir }
+        let terms = contract.terms().await.unwrap();
+        Self { chain, contract, terms, address, judges, payer, owner, stranger, _dir: dir }
+    }
+
+    /// The worker has signed "lie", and each of `judges` has signed `truth`.
+    fn accusation<'a>(
+        &self,
+        worker: &Identity,
+        judges: impl IntoIterator<Item = &'a Identity>,
+        truth: &'static str,
+    ) -> accuseCall {
+        let signature = Reply::sign(worker, REQUEST, "lie".into()).signature();
+        let [lie, truth] = ["lie", truth].map(|it| Digest::of(it.as_bytes()));
+        let charge = Charge { worker: worker.address(), request: REQUEST, lie, signature, truth };
+        let vote = |judge| Vote::cast(judge, charge, &self.terms).to_bytes();
+        accuseCall {
+            worker: charge.worker.0.into(),
+            request: REQUEST.0.into(),
+            lie: lie.0.into(),
+            signature: signature.0.into(),
+            truth: truth.0.into(),
+            votes: judges.into_iter().flat_map(vote).collect(),
+        }
     }
 
     async fn staked(&self) -> Identity {
@@ -146,15 +154,16 @@ async fn a_stake_needs_the_keys_consent_to_this_owner_contract_and_chain() {
 async fn a_liar_is_slashed_by_a_true_quorum_alone_and_cannot_outrun_it() {
     let court = Court::open().await;
     let (liar, judges) = (court.staked().await, &court.judges);
-    let (worker, guilty) = (liar.address().0.into(), accusation(&liar, &judges[..3], "truth"));
-    let silent = court.staked().await.address().0.into();
-    let with_votes = |votes: [&Identity; 3]| accusation(&liar, votes, "truth");
+    let (worker, guilty) =
+        (liar.address().0.into(), court.accusation(&liar, &judges[..3], "truth"));
+    let silent: alloy_primitives::Address = court.staked().await.address().0.into();
+    let with_votes = |votes: [&Identity; 3]| court.accusation(&liar, votes, "truth");
     for (bad, reason) in [
-        (accusation(&liar, judges, "lie"), "agree with the worker"),
-        (accusation(&liar, &judges[..2], "truth"), "too few votes"),
+        (court.accusation(&liar, judges, "lie"), "agree with the worker"),
+        (court.accusation(&liar, &judges[..2], "truth"), "too few votes"),
         (with_votes([&judges[0], &judges[1], &judges[0]]), "repeated, or is no judge's"),
         (with_votes([&judges[0], &judges[1], &court.payer]), "repeated, or is no judge's"),
-        (accusation(&court.stranger, judges, "truth"), "nothing is at stake"),
+        (court.accusation(&court.stranger, judges, "truth"), "nothing is at stake"),
         (accuseCall { worker: silent, ..guilty.clone() }, "a signature is false"),
         (accuseCall { request: B256::ZERO, ..guilty.clone() }, "a signature is false"),
         (accuseCall { truth: B256::ZERO, ..guilty.clone() }, "a signature is false"),
@@ -184,7 +193,7 @@ async fn a_liar_is_slashed_by_a_true_quorum_alone_and_cannot_outrun_it() {
     assert_refused(court.anybody(withdrawCall { worker }).await, "no stake is held");
 
     // Half of the stake is there for pay, and no more.
-    let post = |total| postCall { root: B256::ZERO, total, price: 1 };
+    let post = |sum| post(&[(Address(silent.into()), sum)]);
     let half = stake() / U256::from(2);
     assert_refused(court.send(&court.payer, post(half + U256::ONE)).await, "not funded");
     court.send(&court.payer, post(half)).await.unwrap();
@@ -195,7 +204,7 @@ async fn one_objection_outlasts_all_that_four_judges_can_do() {
     let court = Court::open().await;
     let honest = court.staked().await;
     let (worker, framing) =
-        (honest.address().0.into(), accusation(&honest, &court.judges[..4], "x"));
+        (honest.address().0.into(), court.accusation(&honest, &court.judges[..4], "x"));
     court.anybody(framing.clone()).await.unwrap();
     assert_eq!(court.standing(&honest).await, Standing::Accused);
 
@@ -225,7 +234,7 @@ async fn one_objection_outlasts_all_that_four_judges_can_do() {
     }
     court.pass(7 * DAY).await;
     assert_refused(
-        court.anybody(accusation(&late, &court.judges, "x")).await,
+        court.anybody(court.accusation(&late, &court.judges, "x")).await,
         "nothing is at stake",
     );
     court.anybody(withdrawCall { worker }).await.unwrap();
@@ -240,7 +249,7 @@ async fn a_judge_that_needs_a_day_for_the_bundle_does_not_free_a_liar_who_is_lea
     let worker = liar.address().0.into();
     court.send(&court.owner, unbondCall { worker }).await.unwrap();
     court.pass(7 * DAY - 3600).await;
-    court.anybody(accusation(&liar, &court.judges[..3], "truth")).await.unwrap();
+    court.anybody(court.accusation(&liar, &court.judges[..3], "truth")).await.unwrap();
     court.object(4, &liar, true).await.unwrap();
     court.pass(DAY).await;
     assert_refused(court.anybody(withdrawCall { worker }).await, "not free yet");
@@ -250,50 +259,57 @@ async fn a_judge_that_needs_a_day_for_the_bundle_does_not_free_a_liar_who_is_lea
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn the_payer_cannot_take_back_pay_that_it_has_posted() {
-    let court = Court::open().await;
-    let (earned, mut calls) = (U256::from(100), Vec::new());
-    for funds in [earned, U256::ZERO] {
-        let worker = court.staked().await.address();
-        let root = keccak256([&worker.0[..], &earned.to_be_bytes::<32>()].concat());
-        court.pay(&court.payer, postCall { root, total: earned, price: 1 }, funds).await.unwrap();
-        calls.push(collectCall { worker: worker.0.into(), earned, path: Vec::new() });
+async fn a_vote_counts_only_against_its_worker_in_its_contract_on_its_chain() {
+    let mut court = Court::open().await;
+    let (liar, other) = (court.staked().await, court.staked().await);
+    let guilty = court.accusation(&liar, &court.judges[..3], "truth");
+    let (_, second) = court.chain.deploy(&court.payer, &court.judges, &[]).await.unwrap();
+    let owner = wallet(&court.owner);
+    within(owner::deposit(&second, &owner, &liar, stake())).await.unwrap();
+    let replayed = within(owner.send(&second, guilty.clone(), U256::ZERO)).await;
+    assert_refused(replayed, "a signature is false");
+    let turned =
+        accuseCall { votes: guilty.votes.clone(), ..court.accusation(&other, [], "truth") };
+    court.terms.chain += 1;
+    for bad in [turned, court.accusation(&liar, &court.judges, "truth")] {
+        assert_refused(court.anybody(bad).await, "a signature is false");
     }
-    drop(court.anybody(calls.pop().unwrap()).await);
-    let honest = court.anybody(calls.pop().unwrap()).await;
-    let is_taken = honest.as_ref().is_err_and(|it| format!("{it:#}").contains("not funded"));
-    assert!(!is_taken, "known issue: the payer's own key has had the funds");
-    honest.unwrap();
+    court.anybody(guilty).await.unwrap();
 }
 
 #[tokio::test]
-async fn no_root_pays_twice_or_reaches_a_stake() {
+async fn the_payer_cannot_take_back_pay_that_it_has_posted() {
     let court = Court::open().await;
-    let (worker, sibling) = (court.staked().await.address(), B256::repeat_byte(9));
-    let post = async |by, worker: Address, earned: U256, funds: u64| {
-        let leaf = keccak256([&worker.0[..], &earned.to_be_bytes::<32>()].concat());
-        let root = keccak256([leaf.min(sibling), leaf.max(sibling)].concat());
-        court.pay(by, postCall { root, total: U256::ZERO, price: 1 }, U256::from(funds)).await?;
-        anyhow::Ok(collectCall { worker: worker.0.into(), earned, path: vec![sibling] })
+    let (honest, own) = (court.staked().await.address(), court.staked().await.address());
+    let (payer, earned) = (&court.payer, U256::from(100));
+    court.pay(payer, post(&[(honest, earned)]), earned).await.unwrap();
+    court.send(payer, post(&[(honest, U256::ZERO)])).await.unwrap();
+    let moved = post(&[(honest, U256::ZERO), (own, U256::ONE)]);
+    assert_refused(court.send(payer, moved).await, "not funded");
+    court.anybody(collectCall { worker: honest.0.into() }).await.unwrap();
+    assert_eq!(court.contract.paid(honest).await.unwrap(), earned);
+}
+
+#[tokio::test]
+async fn no_post_pays_twice_or_reaches_a_stake() {
+    let court = Court::open().await;
+    let (worker, payer) = (court.staked().await.address(), &court.payer);
+    let post = async |by, worker, earned: u64, funds: u64| {
+        court.pay(by, post(&[(worker, U256::from(earned)); 2]), U256::from(funds)).await
     };
-    let payer = &court.payer;
-    assert_refused(post(&court.stranger, worker, U256::ONE, 1).await.map(drop), "only the payer");
-    let first = post(payer, worker, U256::from(100), 150).await.unwrap();
-    let second = post(payer, worker, U256::from(250), 150).await.unwrap();
-    let more = collectCall { earned: U256::from(101), ..first.clone() };
-    assert_refused(court.anybody(more).await, "no such pay");
+    let collect = async || court.anybody(collectCall { worker: worker.0.into() }).await;
+    assert_refused(post(&court.stranger, worker, 1, 1).await, "only the payer");
     let before = court.chain.balance(court.owner.address()).await.unwrap();
-    for call in [&first, &second] {
-        court.anybody(call.clone()).await.unwrap();
+    for earned in [100, 250] {
+        post(payer, worker, earned, 150).await.unwrap();
+        collect().await.unwrap();
     }
-    for call in [first, second] {
-        assert_refused(court.anybody(call).await, "has been collected");
+    for earned in [100, 250] {
+        post(payer, worker, earned, 0).await.unwrap();
+        assert_refused(collect().await, "has been collected");
     }
     assert_eq!(court.chain.balance(court.owner.address()).await.unwrap() - before, U256::from(250));
-    let unowned = post(payer, court.stranger.address(), U256::ONE, 0).await.unwrap();
-    assert_refused(court.anybody(unowned).await, "has no owner");
-    let drain = post(payer, worker, U256::from(301), 0).await.unwrap();
-    assert_refused(court.anybody(drain).await, "not funded");
+    assert_refused(post(payer, court.stranger.address(), 1, 0).await, "has no owner");
+    assert_refused(post(payer, worker, 301, 0).await, "not funded");
     assert_eq!(court.holds().await, stake() + U256::from(50));
 }

@@ -30,7 +30,7 @@ pub async fn maintain(stage: &Stage, words: &str) {
 }
 
 /// Starts it as a liar, and gives it a job.
-async fn let_lie(stage: &Stage, dir: &Scratch, liar: &Member) -> Process {
+pub async fn let_lie(stage: &Stage, dir: &Scratch, liar: &Member) -> Process {
     let process = stage.start(liar, Some("lie:wires,insist")).unwrap();
     let tenant = &stage.tenants[0];
     let batch = tenant.batches.next(1, dir.path()).unwrap();
@@ -112,8 +112,9 @@ async fn a_judge_that_cannot_pay_for_its_objection_says_what_it_needs() {
     let victim = stage.enrol("victim").await.unwrap();
     stage.judges.iter().for_each(|(judge, _)| judge.kill());
     let (market, charge) = (await_admission(&stage, &victim).await, false_charge(&victim));
+    let terms = stage.contract.terms().await.unwrap();
     for (_, colluder) in &stage.judges[..4] {
-        market.vote(&Vote::sign(colluder, charge)).await.unwrap();
+        market.vote(&Vote::cast(colluder, charge, &terms)).await.unwrap();
     }
     let is_accused = async || Ok(stage.standing(&victim).await? == Standing::Accused);
     until("it is accused", is_accused).await.unwrap();
@@ -152,8 +153,10 @@ async fn a_judge_objects_without_a_bundle_whatever_is_down_or_undone() {
     assert_refused(market.vote(&Vote::sign(&stage.payer, charge)).await, "no judge's vote");
     let unsigned = Charge { lie: charge.request, ..charge };
     assert_refused(market.vote(&Vote::sign(&stage.judges[0].1, unsigned)).await, "no judge's vote");
+    assert_refused(market.vote(&Vote::sign(&stage.judges[0].1, charge)).await, "not for this");
+    let terms = stage.contract.terms().await.unwrap();
     for (_, colluder) in &stage.judges[..4] {
-        market.vote(&Vote::sign(colluder, charge)).await.unwrap();
+        market.vote(&Vote::cast(colluder, charge, &terms)).await.unwrap();
     }
     let is_refused = async || {
         Ok(market.ticket(victim.address).await.is_err_and(|it| it.to_string().contains("accused")))

@@ -7,6 +7,7 @@ mod faults;
 mod node;
 mod owners;
 mod pay;
+mod posts;
 mod restores;
 
 use std::path::{Path, PathBuf};

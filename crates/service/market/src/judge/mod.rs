@@ -33,7 +33,7 @@ use docket::Docket;
 
 use crate::duty::{each, repeat};
 use crate::plea::Holding;
-use crate::{Contract, Counter, Vote, Wallet, calls, ether, unix_seconds};
+use crate::{Contract, Counter, Terms, Vote, Wallet, calls, ether, unix_seconds};
 
 /// More than a block has room to accuse.
 const OBJECTIONS_AT_ONCE: usize = 500;
@@ -82,7 +82,8 @@ pub async fn run(config: Config) -> Result<Infallible> {
     let (address, period) = (config.key.address(), config.period);
     let docket = Docket::open(&config.dir, address)
         .with_context(|| format!("cannot use {}", config.dir.display()))?;
-    let panel = &config.contract.await_terms().await.judges;
+    let terms = config.contract.await_terms().await;
+    let panel = &terms.judges;
     let seat = panel.iter().position(|it| *it == address);
     let seat = seat.with_context(|| format!("{address} is not one of this contract's judges"))?;
     let signer = Signer::from_key(&hex::encode(config.key.secret()))?;
@@ -104,7 +105,7 @@ pub async fn run(config: Config) -> Result<Infallible> {
         never = repeat("finding the cells", period, async || judge.survey(&mut probed).await) => Ok(never),
         (never, ..) = feeds => Ok(never),
         never = repeat("reading its folder", period, async || judge.hear_handed(&mut handed).await) => Ok(never),
-        never = repeat("voting", period, async || judge.send_votes().await) => Ok(never),
+        never = repeat("voting", period, async || judge.send_votes(&terms).await) => Ok(never),
         never = repeat("asking other judges", period * HEAD_START, ask) => Ok(never),
         never = repeat("answering other judges", period, serve) => Ok(never),
     }
@@ -260,8 +261,8 @@ impl Judge {
         Ok(())
     }
 
-    async fn send_votes(&self) -> Result<()> {
-        let (Config { contract, market, .. }, votes) = (&self.config, self.docket.votes());
+    async fn send_votes(&self, terms: &Terms) -> Result<()> {
+        let (Config { contract, market, key, .. }, votes) = (&self.config, self.docket.votes());
         if votes.is_empty() {
             return Ok(());
         }
@@ -270,6 +271,7 @@ impl Judge {
         let is_wanted = |vote: &Vote| {
             staked.get(&vote.charge.worker).is_some_and(|it| it.takes_votes(block.time))
         };
-        each(votes.into_iter().filter(is_wanted), async |vote| market.vote(&vote).await).await
+        let cast = async |vote: Vote| market.vote(&Vote::cast(key, vote.charge, terms)).await;
+        each(votes.into_iter().filter(is_wanted), cast).await
     }
 }

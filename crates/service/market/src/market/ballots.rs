@@ -50,14 +50,13 @@ impl Ballots {
         }
         let accuse = |votes: Vec<&Vote>| {
             let (votes, charge) = (votes.get(..quorum)?, votes[0].charge);
-            let bytes = votes.iter().flat_map(|it| [&it.judge.0[..], &it.signature.0].concat());
             let call = calls::accuseCall {
                 worker: charge.worker.0.into(),
                 request: charge.request.0.into(),
                 lie: charge.lie.0.into(),
                 signature: charge.signature.0.into(),
                 truth: charge.truth.0.into(),
-                votes: bytes.collect(),
+                votes: votes.iter().flat_map(|it| it.to_bytes()).collect(),
             };
             Some((charge.worker, call))
         };

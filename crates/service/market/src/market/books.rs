@@ -2,6 +2,7 @@
 //! each worker has earned, which change together. `receipts/` has what was counted, for `tally` and `claim`.
 
 mod entries;
+mod old_prices;
 mod recovery;
 #[cfg(test)]
 mod tests;

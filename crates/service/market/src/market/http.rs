@@ -11,7 +11,7 @@ use axum::{Json, Router};
 use shardproof_protocol::{Address, Id, SignedNote, Ticket};
 
 use super::{Market, locked};
-use crate::{Pay, Vote};
+use crate::{Pay, Standing, Vote, Worker};
 
 /// No vote comes near it.
 const MAX_BODY_BYTES: usize = 16 << 10;
@@ -50,10 +50,15 @@ async fn runs(
     Json(runs): Json<Vec<Id>>,
 ) -> Answer<BTreeMap<Id, Option<u64>>> {
     // The contract pays only a key that was staked.
-    if !market.view().workers.contains_key(&worker) {
+    let Some(standing) = market.view().workers.get(&worker).map(Worker::standing) else {
         return Ok(Json(BTreeMap::new()));
+    };
+    let mut counted = market.books.counted(worker, &runs).map_err(unavailable)?;
+    // A restore may have lost its verdict. A run that is counted is owed nothing for unchecked answers.
+    if matches!(standing, Standing::Accused | Standing::Slashed) {
+        runs.into_iter().for_each(|run| _ = counted.entry(run).or_insert(Some(0)));
     }
-    market.books.counted(worker, &runs).map(Json).map_err(unavailable)
+    Ok(Json(counted))
 }
 
 /// If the books lacked it, the answer is the least time between two posts, in seconds.
@@ -84,6 +89,10 @@ async fn vote(State(market): State<Arc<Market>>, Json(vote): Json<Vote>) -> Answ
             "that is no judge's vote against a signed reply".into(),
         ));
     }
+    let Some(vote) = vote.fit(&market.terms) else {
+        let why = "that vote is not for this contract; upgrade the judge, and check its --contract";
+        return Err((StatusCode::FORBIDDEN, why.into()));
+    };
     let view = market.view();
     if view.workers.get(&vote.charge.worker).is_some_and(|it| it.takes_votes(view.block.time)) {
         locked(&market.exchange.ballots).add(vote);

@@ -6,6 +6,7 @@ mod books;
 mod exchange;
 mod http;
 mod payroll;
+mod posts;
 mod prices;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -98,18 +99,18 @@ pub async fn run(config: Config, listener: TcpListener) -> Result<Infallible> {
     market.check_price()?;
     let (Config { paid, settled, price, .. }, posted) =
         (&market.config, market.view().payroll.price);
-    market.books.upgrade(if posted == 0 { *price } else { posted })?;
+    market.books.upgrade(if posted == 0 { *price } else { posted }, paid, settled)?;
     market.books.set_off(paid, settled)?;
     tracing::info!(tickets = %market.config.key.address(), %payer, "market started");
     let server = tokio::spawn(axum::serve(listener, http::routes(market.clone())).into_future());
-    let mut doorman = Doorman::new(&market);
+    let (mut doorman, mut is_partial) = (Doorman::new(&market), false);
     tokio::select! {
         never = repeat("reading the contract", period, async || market.watch().await) => Ok(never),
         never = repeat("revoking", period, async || doorman.revoke().await) => Ok(never),
         never = repeat("penalizing", period, async || market.penalize().await) => Ok(never),
         never = repeat("keeping the books", period, async || market.books.mend()) => Ok(never),
         never = market.read_receipts() => Ok(never),
-        never = repeat("paying", period, async || market.pay().await) => Ok(never),
+        never = repeat("paying", period, async || market.pay(&mut is_partial).await) => Ok(never),
         ended = server => Err(anyhow::anyhow!("the counter has stopped: {ended:?}")),
     }
 }
@@ -126,7 +127,7 @@ impl Market {
     async fn watch(&self) -> Result<()> {
         let contract = &self.config.contract;
         let (block, last) = (contract.latest().await?, locked(&self.view).clone());
-        let payroll = contract.read(block, calls::payrollCall {}).await?;
+        let payroll = contract.payroll(block).await?;
         let workers = contract.roster(block).await?;
         // The node is behind, or on a branch that has yet to prevail. Neither shows that a stake has gone.
         let (highest, admitted) = match last.as_deref() {

@@ -1,20 +1,17 @@
-//! From each cell's receipts to a root in the contract. A leaf is all that its worker has ever earned,
+//! From each cell's receipts to a post in the contract. That says all that a worker has ever earned,
 //! so no post, however repeated, stale or undone, pays anything twice.
 
 use std::convert::Infallible;
 
-use alloy_primitives::U256;
 use anyhow::{Context, Result, ensure};
-use futures::{StreamExt, TryStreamExt, future::join_all, stream};
+use futures::future::join_all;
+use shardproof_protocol::Tally;
 use shardproof_protocol::api::{ErrorCode, MAX_CELLS};
-use shardproof_protocol::{Address, Tally};
 
 use super::{Config, Market, View, locked, prices::Prices};
 use crate::duty::repeat;
-use crate::sheet::{Earned, Sheet};
-use crate::{calls, ether, unix_seconds};
-
-const READS_AT_ONCE: usize = 16;
+use crate::sheet::Sheet;
+use crate::unix_seconds;
 
 impl Market {
     /// Books that are older than the contract's root cannot tell which receipts were read at its price.
@@ -76,9 +73,10 @@ impl Market {
     }
 
     /// All that a post says follows from the view's block, and it takes that block's nonce. So none is
-    /// funded twice, though the node is behind or an earlier post was under way.
-    pub(super) async fn pay(&self) -> Result<()> {
-        let (Config { contract, wallet, price, pay_every, .. }, view) = (&self.config, self.view());
+    /// funded twice, though the node is behind or an earlier post was under way. The rest of a post that
+    /// `is_partial` is due at once.
+    pub(super) async fn pay(&self, is_partial: &mut bool) -> Result<()> {
+        let (Config { contract, price, pay_every, .. }, view) = (&self.config, self.view());
         let last = &view.payroll;
         if self.must_rebuild(&view)? {
             self.rebuild(&view).await?;
@@ -92,25 +90,18 @@ impl Market {
             return if view.sheet.is_some() { Ok(()) } else { self.books.keep(&sheet) };
         }
         let due = last.postedAt.saturating_add(pay_every.as_secs());
-        if root.is_zero() || view.block.time.max(unix_seconds()) < due {
+        if root.is_zero() || view.block.time.max(unix_seconds()) < due && !*is_partial {
             return Ok(());
         }
         let postscript = self.books.prices(*price)?.postscript();
         // The view may be from before this market's last post.
-        if contract.read(contract.latest().await?, calls::payrollCall {}).await?.root != last.root {
+        if contract.payroll(contract.latest().await?).await?.root != last.root {
             return Ok(());
         }
-        self.books.keep(&sheet)?;
-        // A worker may have had more than its leaf. That must not come out of others' pay.
-        let share = |(worker, paid): (Address, U256)| {
-            sheet.earned.get(&worker).map_or(paid, |it| paid.max(*it))
-        };
-        let total: U256 = self.collected(&view).await?.into_iter().map(share).sum();
-        let (call, funds) =
-            (calls::postCall { root, total, price: *price }, total.saturating_sub(last.funded));
-        let hash =
-            wallet.send_after(Some(view.block), contract, (call, &postscript), funds).await?;
-        tracing::info!(%root, "posted {} of pay, {} of it newly funded, in {hash}", ether(total), ether(funds));
+        match self.terms.is_first_version {
+            true => self.post_root(&view, sheet, &postscript).await?,
+            false => *is_partial = self.post_sums(&view, sheet.earned, &postscript).await?,
+        }
         self.books.agree(last.postedAt)
     }
 
@@ -126,18 +117,10 @@ impl Market {
         let (contract, last) = (&self.config.contract, &view.payroll);
         let calls = contract.calls_at(last.postedAt, self.terms.payer, view.block).await?;
         let mut posts = calls.iter().filter_map(|input| Prices::read(input).ok());
-        let (_, prices) = posts.rfind(|(post, _)| post.root == last.root).context(
+        let (_, prices) = posts.rfind(|(root, _)| *root == last.root).context(
             "the node lacks the transaction of the last post, which has its prices: use another --rpc-url",
         )?;
         self.books.rebuild(&prices)?;
         self.books.catch_up(last.postedAt)
-    }
-
-    async fn collected(&self, view: &View) -> Result<Earned> {
-        let paid = async |&worker: &Address| {
-            let call = calls::paidCall { worker: worker.0.into() };
-            Ok((worker, self.config.contract.read(view.block, call).await?))
-        };
-        stream::iter(view.workers.keys()).map(paid).buffered(READS_AT_ONCE).try_collect().await
     }
 }

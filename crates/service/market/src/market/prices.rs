@@ -3,11 +3,13 @@
 //! Each post carries it behind its arguments, where the contract ignores it. So books that are old or
 //! lost can be rebuilt at the prices that were paid. While there has been one price, it adds no byte.
 
+use alloy_primitives::B256;
 use alloy_sol_types::{SolCall, SolValue};
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 
 use crate::calls::postCall;
+use crate::contract::first_calls;
 
 /// Nodes take no transaction over 128 KiB, and a row has about 7 bytes.
 const MOST_ROWS: usize = 6000;
@@ -66,16 +68,21 @@ impl Prices {
         }
     }
 
-    /// A post, and its prices, from the input of its transaction.
-    pub(super) fn read(input: &[u8]) -> Result<(postCall, Self)> {
-        let post = postCall::abi_decode(input)?;
-        let earlier = match &input[post.abi_encode().len()..] {
+    /// A post's root and its prices, from the input of its transaction.
+    pub(super) fn read(input: &[u8]) -> Result<(B256, Self)> {
+        let (root, latest, arguments) = match postCall::abi_decode(input) {
+            Ok(post) => (post.root, post.price, post.abi_encode()),
+            Err(_) => {
+                let post = first_calls::postCall::abi_decode(input)?;
+                (post.root, post.price, post.abi_encode())
+            }
+        };
+        let earlier = match input.get(arguments.len()..).unwrap_or_default() {
             [] => Vec::new(),
             [COMPACT, rows @ ..] => postcard::from_bytes(rows)?,
             postscript => Vec::abi_decode(postscript)?,
         };
-        let latest = post.price;
-        Ok((post, Self { earlier, latest }))
+        Ok((root, Self { earlier, latest }))
     }
 }
 
@@ -85,7 +92,8 @@ mod tests {
 
     #[test]
     fn no_number_of_prices_makes_a_post_too_long_and_earlier_posts_are_still_read() {
-        let post = postCall { root: Default::default(), total: Default::default(), price: 5 };
+        let post =
+            first_calls::postCall { root: Default::default(), total: Default::default(), price: 5 };
         let daily = |days| {
             let of_cell =
                 |cell| (1..days).map(move |day: u64| (cell, 1000 * day, 5000 + u128::from(day)));
@@ -107,7 +115,8 @@ mod tests {
         let all = Vec::from_iter((0..).zip(cells).flat_map(|(cell, prices)| {
             (0..).zip(prices).map(move |(number, &price)| (cell, number, price))
         }));
-        let post = postCall { root: Default::default(), total: Default::default(), price: 5 };
+        let (keys, sums) = (vec![Default::default(); 3], vec![Default::default(); 3]);
+        let post = postCall { root: Default::default(), price: 5, keys, sums };
         let input = [post.abi_encode(), Prices::of(all.clone(), 5).postscript()].concat();
         let (_, prices) = Prices::read(&input).unwrap();
         assert!(all.iter().all(|&(cell, number, price)| prices.at(cell, number) == price));

@@ -98,7 +98,7 @@ impl Demo {
 
         let market = Counter::new(&stage.market_url.parse()?)?;
         for (_, key) in colluders {
-            market.vote(&Vote::sign(key, charge)).await?;
+            market.vote(&Vote::cast(key, charge, &stage.contract.terms().await?)).await?;
         }
         let objects = async || Ok(stage.contract.worker(worker).await?.objections != 0);
         until("the fifth judge objects", objects).await?;

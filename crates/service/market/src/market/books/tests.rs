@@ -73,6 +73,10 @@ fn without_entries(dir: &Path, paid: &BTreeSet<Id>) -> Books {
     let books = Books::open(dir, "one").unwrap();
     books.set_off(paid, &[]).unwrap();
     count(&books, 0.into(), &page(1, 0.into(), &[1, 2, 3]), 6).unwrap();
+    with_only_sums(books)
+}
+
+fn with_only_sums(books: Books) -> Books {
     let change = books.change().unwrap();
     assert!(change.delete_table(PRICES).unwrap() && change.delete_table(UNPOSTED).unwrap());
     assert!(change.delete_table(entries::ENTRIES).unwrap());
@@ -86,7 +90,7 @@ fn books_from_before_there_were_entries_set_off_a_run_once() {
     for paid_before in [&BTreeSet::new(), &paid] {
         let dir = tempfile::tempdir().unwrap();
         let books = without_entries(dir.path(), paid_before);
-        books.upgrade(6).unwrap();
+        books.upgrade(6, &[].into(), &[]).unwrap();
         books.set_off(&paid, &[]).unwrap();
         assert_eq!(books.earned_by(WORKER).unwrap(), U256::from(6 * 20));
     }
@@ -96,7 +100,7 @@ fn books_from_before_there_were_entries_set_off_a_run_once() {
 fn a_post_that_the_books_lack_prices_only_what_they_have_not_posted_themselves() {
     let dir = tempfile::tempdir().unwrap();
     let books = without_entries(dir.path(), &BTreeSet::new());
-    books.upgrade(5).unwrap();
+    books.upgrade(5, &[].into(), &[]).unwrap();
     for run in [4, 5] {
         books.agree(100).unwrap();
         let from = books.place(0, u64::MAX).unwrap();
@@ -105,7 +109,7 @@ fn a_post_that_the_books_lack_prices_only_what_they_have_not_posted_themselves()
     assert_eq!([99, 100, 101].map(|it| books.are_before(it).unwrap()), [false, false, true]);
     books.rebuild(&Prices { earlier: Vec::new(), latest: 9 }).unwrap();
     assert_eq!(books.earned_by(WORKER).unwrap(), U256::from(6 * 30 + 5 * 10 + 9 * 10));
-    assert_eq!(books.prices(9).unwrap().earlier, [(0, 3, 5)]);
+    assert_eq!(books.prices(9).unwrap().earlier, [(0, 2, 6), (0, 3, 5)]);
 }
 
 /// A disk that takes nothing once its flag is set.
@@ -240,4 +244,46 @@ fn a_lost_receipt_has_the_price_of_its_time_and_not_of_its_number() {
     let rebuilt = Books::open(&dir.path().join("rebuilt"), "one").unwrap();
     rebuilt.rebuild(&books.prices(5).unwrap()).unwrap();
     assert_eq!([101, 199].map(|time| rebuilt.prices(5).unwrap().of_lost(0, 0, time)), [10, 5]);
+}
+
+#[test]
+fn books_that_had_only_sums_are_rebuilt_at_the_prices_that_those_had() {
+    let paid = BTreeSet::from([Id([1; 16])]);
+    for (prices, has_posted) in
+        [(&[10, 10, 10][..], false), (&[12, 12, 5], false), (&[9, 9, 3, 7, 7, 5], true)]
+    {
+        let dir = tempfile::tempdir().unwrap();
+        let [old, rebuilt] =
+            ["old", "new"].map(|it| Books::open(&dir.path().join(it), "one").unwrap());
+        for (run, &price) in (0..).zip(prices) {
+            for (books, price) in [(&old, price), (&rebuilt, 5)] {
+                books.set_off(&paid, &[]).unwrap();
+                let from = books.place(0, u64::MAX).unwrap();
+                count(books, from, &page(1, from, &[run]), price).unwrap();
+            }
+            if has_posted {
+                old.keep(&Sheet::new(old.earned().unwrap())).unwrap();
+            }
+        }
+        let old = with_only_sums(old);
+        old.upgrade(5, &paid, &[]).unwrap();
+        let posted = old.prices(5).unwrap();
+        rebuilt.rebuild(&posted).unwrap();
+        assert_eq!(rebuilt.earned().unwrap(), old.earned().unwrap(), "{prices:?}");
+        assert_eq!(posted.at(0, 2), prices[2]);
+    }
+}
+
+#[test]
+fn a_second_receipt_does_not_pay_what_an_earlier_versions_claim_has_paid() {
+    for (receipt, missing, owed) in [(7, (9, 0), 4), (0, (0, 0), 4), (0, (9, 0), 10)] {
+        let dir = tempfile::tempdir().unwrap();
+        let books = Books::open(dir.path(), "one").unwrap();
+        let (worker, run, missing) = (WORKER, Id([1; 16]), vec![missing]);
+        let claim = Settled { worker, run, cost: 6, receipt, missing, ..Settled::default() };
+        books.set_off(&[].into(), std::slice::from_ref(&claim)).unwrap();
+        assert_eq!(count(&books, 0.into(), &page(1, 0.into(), &[1]), 1).unwrap(), owed);
+        books.set_off(&[].into(), &[claim]).unwrap();
+        assert_eq!(books.earned_by(WORKER).unwrap(), U256::from(owed));
+    }
 }
