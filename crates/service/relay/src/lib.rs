@@ -5,6 +5,7 @@
 //! reorganization, its own death and a second relay are one case: the chain is not yet where the
 //! service is. `docs/relay.md` is the user's guide.
 
+mod anchor;
 mod chain;
 mod contract;
 mod feed;

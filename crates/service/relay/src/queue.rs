@@ -120,6 +120,8 @@ pub(crate) struct Queue {
     lost: u64,
     /// The statements of all earlier positions, and of each witness of a span.
     earlier: BTreeSet<B256>,
+    /// Whether the batches before `--from` have been added to those.
+    has_read_back: bool,
     /// That of the batch which was refused for its root, if one was.
     refused: Option<B256>,
     /// Why the batch after them cannot follow. Nothing more is queued then.
@@ -137,6 +139,7 @@ impl Queue {
             last,
             lost,
             earlier,
+            has_read_back: false,
             refused,
             refusal,
         }
@@ -198,6 +201,25 @@ impl Queue {
         self.refusal.take().map(|it| it.batch)
     }
 
+    /// Whether a batch is refused for its root, and those before `--from` are still unknown.
+    pub(crate) fn may_repeat_an_unread_batch(&self) -> bool {
+        self.refused.is_some() && !self.has_read_back
+    }
+
+    /// They are known now. Returns the number to read on from.
+    pub(crate) fn reconsider_refusal(&mut self) -> u64 {
+        (self.refused, self.has_read_back) = (None, true);
+        self.refusal.take().expect("a batch was refused").batch
+    }
+
+    /// A later batch may repeat this one.
+    pub(crate) fn remember(&mut self, batch: &Batch) {
+        self.earlier.insert(batch.statement);
+        if self.has_spans && batch.width > 0 {
+            self.earlier.extend(batch.witnesses());
+        }
+    }
+
     fn append(&mut self, published: PublishedProof) -> Result<(), String> {
         let mut batch = Batch { lost_before: self.lost, ..Batch::new(published)? };
         if self.has_roots {
@@ -219,8 +241,7 @@ impl Queue {
                 ));
             }
             self.last = Some((batch.number, new_root));
-            self.earlier.insert(batch.statement);
-            self.earlier.extend(batch.witnesses().take_while(|_| self.has_spans));
+            self.remember(&batch);
         }
         self.lost = 0;
         self.batches.push_back(batch);

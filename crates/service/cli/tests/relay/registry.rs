@@ -10,7 +10,7 @@ use crate::rig::{Rig, eventually, said};
 
 impl Rig {
     /// Deploys one for the present circuit, and returns its address.
-    async fn verifier(&self) -> String {
+    pub async fn verifier(&self) -> String {
         let key = self.client.verifying_key(self.circuit).await.unwrap();
         fs::write(self.path("Verifier.sol"), solidity_verifier(&key)).unwrap();
         self.example("verifier.mjs", &["Verifier.sol"])

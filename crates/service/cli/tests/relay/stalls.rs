@@ -75,6 +75,17 @@ async fn a_batch_that_only_repeats_an_earlier_statement_is_passed_over() {
     rig.expect(&[0, 1, 2]).await;
 }
 
+#[tokio::test]
+async fn so_is_one_that_repeats_a_batch_from_before_a_shortened_start() {
+    let rig = Rig::start().await;
+    for (batch, step) in (0..).zip([0, 1, 0, 2, 4]) {
+        rig.submit(batch, &[step]).await;
+    }
+    rig.run(0, "--until 2").await;
+    assert!(rig.run(1, "--from 1 --at 1").await.contains("never take batch 4"));
+    rig.expect(&[0, 1, 2]).await;
+}
+
 /// Of seven batches, the contract has the first few, and a restore has given up some from 1 on.
 async fn given_up(posted: u64) -> Rig {
     let rig = Rig::start().await;

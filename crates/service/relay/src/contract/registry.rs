@@ -89,10 +89,12 @@ impl Contract for Registry<'_> {
     }
 
     async fn check(&self, State { block, .. }: State) -> Result<()> {
+        // A node that is catching up may have yet to reach a verifier.
+        let may_be_there = |key: Option<_>| key.is_some() || !block.is_recent();
         for &verifier in self.verifiers {
             let key = self.chain.read_from(verifier, block, verifyingKeyCall {}).await;
             ensure!(
-                key.map_or_else(|error| !Chain::is_unknown_call(&error), |key| key.is_some()),
+                key.map_or_else(|error| !Chain::is_unknown_call(&error), may_be_there),
                 "no verifier is at {verifier}; check --verifier"
             );
         }

@@ -38,14 +38,20 @@ async fn a_node_that_falls_behind_an_accepted_batch_is_not_taken_for_a_reorganiz
     assert_eq!(first().unwrap().1, "fallen behind");
 }
 
-#[tokio::test]
-async fn a_relay_waits_for_a_node_that_has_yet_to_reach_its_starting_point() {
-    let rig = Rig::start().await;
+/// The same, and that block is a day old.
+async fn node_of_yesterday(rig: &Rig) -> (String, Arc<AtomicBool>) {
     let now = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs();
     rig.anvil.call("evm_setTime", json!([now - 86_400])).await;
     rig.anvil.mine(1).await;
-    let (node, is_behind) = node_of_now(&rig).await;
+    let node = node_of_now(rig).await;
     rig.anvil.call("evm_setTime", json!([now])).await;
+    node
+}
+
+#[tokio::test]
+async fn a_relay_waits_for_a_node_that_has_yet_to_reach_its_starting_point() {
+    let rig = Rig::start().await;
+    let (node, is_behind) = node_of_yesterday(&rig).await;
     for batch in 0..2 {
         rig.submit(batch, &[batch]).await;
     }
@@ -57,4 +63,19 @@ async fn a_relay_waits_for_a_node_that_has_yet_to_reach_its_starting_point() {
     assert!(said(&relay).contains("trying again"), "{}", said(&relay));
     is_behind.store(false, SeqCst);
     rig.expect(&[0, 1]).await;
+}
+
+#[tokio::test]
+async fn so_it_does_for_one_that_has_the_registry_and_not_yet_the_verifier() {
+    let mut rig = Rig::start().await;
+    let registry = rig.example("registry.mjs", &[]);
+    let (node, is_behind) = node_of_yesterday(&rig).await;
+    rig.target = format!("--registry {registry} --verifier {}", rig.verifier().await);
+    rig.submit(0, &[0]).await;
+    is_behind.store(true, SeqCst);
+    let relay = rig.relay("relay", 1, &format!("--rpc-url {node} --confirmations 1"));
+    eventually("it says why it waits", async || said(&relay).contains("check --verifier")).await;
+    assert!(said(&relay).contains("trying again"), "{}", said(&relay));
+    is_behind.store(false, SeqCst);
+    eventually("it is recorded", async || rig.recorded(&registry).await.len() == 1).await;
 }

@@ -2,7 +2,7 @@
 
 use shardproof_protocol::api::{SpanMode, SpanRange, SpanSettings};
 
-use crate::rig::{Rig, eventually};
+use crate::rig::{Rig, eventually, said};
 
 /// Has a batch proved for each step, and a span for each list of them.
 async fn prove(rig: &Rig, spans: &[&[u64]]) {
@@ -21,6 +21,14 @@ async fn prove(rig: &Rig, spans: &[&[u64]]) {
     }
 }
 
+async fn restore(rig: &Rig) {
+    let coordinator = &rig.cluster.coordinators[0];
+    coordinator.process.kill();
+    std::fs::remove_dir_all(&coordinator.disk).unwrap();
+    rig.maintain("restore --replace --accept-loss --from").await;
+    coordinator.process.restart().unwrap();
+}
+
 #[tokio::test]
 async fn a_repeated_batch_is_passed_over_as_a_span_of_its_own() {
     let rig = Rig::start().await;
@@ -35,13 +43,38 @@ async fn a_start_that_was_shortened_goes_on_after_a_restore_has_cut_the_spans_an
     rig.maintain("backup --out").await;
     prove(&rig, &[&[0], &[1]]).await;
     rig.run(0, "--spans --until 2").await;
-    let coordinator = &rig.cluster.coordinators[0];
-    coordinator.process.kill();
-    std::fs::remove_dir_all(&coordinator.disk).unwrap();
-    rig.maintain("restore --replace --accept-loss --from").await;
-    coordinator.process.restart().unwrap();
+    restore(&rig).await;
     prove(&rig, &[&[0, 1], &[2], &[3]]).await;
     rig.run(0, "--spans --from 2 --at 2 --until 3").await;
     rig.run(0, "--spans --from 1 --at 1 --until 4").await;
     rig.expect(&[0, 1, 2, 3]).await;
+}
+
+/// A registry gets `count` statements from a relay of spans that outlives a restore to after span 0.
+async fn records_from(from: u64, count: usize) {
+    let mut rig = Rig::start().await;
+    let registry = rig.use_registry().await;
+    prove(&rig, &[&[0]]).await;
+    rig.maintain("backup --out").await;
+    prove(&rig, &[&[0], &[1], &[2]]).await;
+    let relay = rig.relay("relay", 1, &format!("--spans --confirmations 1 --from {from}"));
+    eventually("it has begun", async || said(&relay).contains("span 2 recorded")).await;
+    relay.freeze();
+    restore(&rig).await;
+    prove(&rig, &[&[0], &[1, 2], &[3], &[4]]).await;
+    relay.thaw();
+    let recorded = async || rig.recorded(&registry).await.len();
+    eventually("it has gone on", async || said(&relay).contains("span 3 recorded")).await;
+    eventually("none is missing", async || recorded().await >= count).await;
+    assert_eq!(recorded().await, count);
+}
+
+#[tokio::test]
+async fn a_registry_gets_the_spans_that_were_cut_anew_before_a_shortened_start() {
+    records_from(2, 1 + 4).await;
+}
+
+#[tokio::test]
+async fn but_a_span_that_was_passed_over_stays_so_if_the_restore_keeps_it() {
+    records_from(1, 2 + 3).await;
 }
