@@ -327,11 +327,12 @@ fn jobs_outlive_the_leader() {
     );
 }
 
-/// Real workers hold no job back, so a blow may come after the last step, or not at all.
+/// Real workers hold no job back, so one may escape. The next blow then comes in half that time.
 #[test]
 fn so_do_those_of_real_workers() {
     let report = bench(4, "--workers 4 --scenario failover --check-local");
     assert_eq!((&report["equal_to_local"], count(&report, "convicted")), (&4.into(), 0));
+    assert!(struck(&report, "leader_killed") + struck(&report, "leader_frozen") > 0, "{report}");
 }
 
 #[test]

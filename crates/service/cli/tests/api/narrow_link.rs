@@ -2,6 +2,7 @@
 
 mod to_the_bucket;
 
+use std::fs::{File, read_to_string};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Instant;
@@ -10,6 +11,7 @@ use shardproof_client::{Client, ClientConfig, Slicing};
 use shardproof_lab::cluster::Link;
 use shardproof_lab::damage::{Meddler, Meddling};
 use shardproof_protocol::api::JobState;
+use tracing::instrument::WithSubscriber;
 
 use crate::lone::OnS3;
 use crate::service::{SMALL, Service, Shape, by, eventually};
@@ -87,8 +89,8 @@ async fn a_first_batch_waits_for_no_shards_and_direct_ones_spare_the_link_to_the
     assert!(some < all, "{some} of {all} MiB passed through the leader");
 }
 
-/// A store that syncs may be slow. The client then goes around it, but not before a full pack has
-/// had six seconds.
+/// A store that syncs may be slow. The client then goes around it, but only once a PUT has had no
+/// answer, for which a full pack gets six seconds.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn direct_batches_spare_that_link_on_replicated_stores_that_sync_too() {
     let service = Service::start(Shape { coordinators: 3, ..LARGE }).await;
@@ -98,12 +100,14 @@ async fn direct_batches_spare_that_link_on_replicated_stores_that_sync_too() {
         service.alice.submit(service.circuit, batch, &witness, by(slicing)).await.unwrap();
         ((link.carried()[0] - before) >> 20, start.elapsed())
     };
-    let ((all, _), (some, took)) =
-        (submit(0, Slicing::Client).await, submit(1, Slicing::Direct).await);
-    assert!(
-        some < all || took.as_secs() >= 6,
-        "{some} of {all} MiB passed through the leader in {took:?}"
-    );
+    let (all, _) = submit(0, Slicing::Client).await;
+    let log = service.folder.path("client.log");
+    let logger = tracing_subscriber::fmt().with_writer(File::create(&log).unwrap()).finish();
+    let (some, took) = submit(1, Slicing::Direct).with_subscriber(logger).await;
+    let log = read_to_string(log).unwrap();
+    let mut failures = log.lines().filter(|it| it.contains("the blob store failed"));
+    let timed_out = took.as_secs() >= 6 && failures.any(|it| it.contains("error sending request"));
+    assert!(some < all || timed_out, "{some} of {all} MiB passed the leader in {took:?}: {log}");
 }
 
 /// The first is for a witness that carries too much, and the second for a leader with a small disk.
