@@ -32,11 +32,17 @@ struct Asked {
     /// The keys that the worker's disk lacked, and that it has not reported since.
     lacking: Vec<Digest>,
     keys_due: Time,
+    /// Which of the worker's connections it took, and by when the leader knows that to be broken.
+    connection: u32,
+    lost_at: Time,
 }
 
 impl Record {
-    fn is_behind_with_keys(&self, now: Time) -> bool {
-        self.asked.values().any(|it| !it.lacking.is_empty() && now > it.keys_due)
+    /// Until when it counts as a laggard, by the downloads that it has overrun so far.
+    fn lags_until(&self, now: Time) -> Time {
+        let waiting = self.asked.values().filter(|it| !it.lacking.is_empty());
+        let overrun = waiting.filter(|it| now.min(it.lost_at) > it.keys_due);
+        overrun.map(|it| now.min(it.lost_at) + MEMORY).fold(self.lags_until, Time::max)
     }
 }
 
@@ -45,23 +51,29 @@ impl Wire {
     pub fn ask(
         &mut self,
         now: Time,
-        (worker, request): (Address, Digest),
+        (worker, connection, request): (Address, u32, Digest),
         (lacking, bytes): (Vec<Digest>, u64),
         limits: Acceptable,
     ) {
         let answer_due = now + limits.round_trip;
         let keys_due = answer_due + bytes * SECOND / limits.link_bytes_per_s;
-        let asked = Asked { answer_due, lacking, keys_due };
+        let asked = Asked { answer_due, lacking, keys_due, connection, lost_at: Time::MAX };
         self.workers.entry(worker).or_default().asked.insert(request, asked);
+    }
+
+    /// The leader knows by then that this connection has broken, and its requests with it.
+    pub fn lose(&mut self, by: Time, worker: Address, connection: u32) {
+        let asked = self.workers.entry(worker).or_default().asked.values_mut();
+        for it in asked.filter(|it| it.connection == connection) {
+            it.lost_at = it.lost_at.min(by);
+        }
     }
 
     /// A report leaves the worker, and `arrives` then.
     pub fn hear(&mut self, now: Time, arrives: Time, worker: Address, report: &Report) {
         self.now = now;
         let Some(record) = self.workers.get_mut(&worker) else { return };
-        if record.is_behind_with_keys(arrives) {
-            record.lags_until = arrives + MEMORY;
-        }
+        record.lags_until = record.lags_until(arrives);
         match report {
             Report::Reply(reply) => {
                 let asked = record.asked.remove(&reply.request());
@@ -85,7 +97,6 @@ impl Wire {
 
     /// Whether it has lately overrun a download.
     pub fn lags(&self, worker: &Address) -> bool {
-        let lags = |it: &Record| self.now < it.lags_until || it.is_behind_with_keys(self.now);
-        self.workers.get(worker).is_some_and(lags)
+        self.workers.get(worker).is_some_and(|it| self.now < it.lags_until(self.now))
     }
 }
