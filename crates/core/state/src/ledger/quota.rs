@@ -99,12 +99,8 @@ impl Ledger {
         }
         let counted = own.and_then(|own| own.retired.get(&circuit)).copied().unwrap_or(0);
         let more = size.stored.saturating_sub(counted);
-        self.check_storage(
-            tenant,
-            "this circuit's keys",
-            more,
-            self.code_without_room(tenant, more),
-        )
+        let code = self.code_without_room(tenant, size.stored);
+        self.check_storage(tenant, "this circuit's keys", more, code)
     }
 
     /// For keys or a calculator.
@@ -112,13 +108,14 @@ impl Ledger {
         if self.will_have_room(tenant, bytes) { ErrorCode::QueueFull } else { ErrorCode::Forbidden }
     }
 
-    /// Whether so many bytes will fit once the spans, the live jobs and those that are arriving are proved.
+    /// Whether so many bytes will fit once the spans, the live jobs and those that are arriving are proved,
+    /// and the shards of retired circuits are deleted.
     fn will_have_room(&self, name: &str, bytes: u64) -> bool {
         let live = self.tenants.get(name).into_iter().flat_map(|it| it.live());
         let passing = live.filter_map(|(.., job)| job.statement);
         let passing = passing.chain(self.arriving(name).map(|it| it.statement));
         let witnesses: u64 = passing.map(|it| self.room_for(name, it)).sum();
-        let freed = witnesses + 2 * self.kept_bytes(name);
+        let freed = witnesses + 2 * self.kept_bytes(name) + self.retired_bytes(name);
         self.stored_bytes(name).saturating_sub(freed) + bytes <= self.quota()
     }
 
@@ -363,9 +360,12 @@ impl Ledger {
         let calculators =
             self.tenants.get(tenant).into_iter().flat_map(|it| it.calculators.values());
         let kept = keys.map(|size| size.stored).chain(calculators.map(|it| 2 * it.bytes));
-        let retired = self.tenants.get(tenant).into_iter().flat_map(|it| it.retired.values());
         let witnesses = [self.span_bytes(tenant), self.unproved_bytes(tenant)];
-        kept.chain(retired.copied()).chain(witnesses).sum()
+        kept.chain(witnesses).sum::<u64>() + self.retired_bytes(tenant)
+    }
+
+    fn retired_bytes(&self, tenant: &str) -> u64 {
+        self.tenants.get(tenant).map_or(0, |it| it.retired.values().sum())
     }
 
     /// The kept witnesses, and the copies that spans make.

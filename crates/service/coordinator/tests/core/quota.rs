@@ -278,7 +278,7 @@ fn retiring_frees_a_place_at_once_and_the_room_once_the_shards_are_deleted() {
     let (cut, limits) = (huge(), Limits { storage_quota_mib: 16 << 10, ..Limits::default() });
     let mut core = core_with(Policy { limits, ..Policy::default() }, &cut);
     core.ledger(|l| l.retire("tenant", CIRCUIT)).unwrap();
-    add(&mut core, &cut, 2).unwrap_err();
+    assert_eq!(add(&mut core, &cut, 2).unwrap_err().code, ErrorCode::QueueFull);
     core.ledger(|l| l.shards_deleted(&l.retired_with_shards()[0]));
     add(&mut core, &cut, 2).unwrap();
 }
