@@ -63,8 +63,8 @@ const AFTER_A_PANIC: Time = 60 * SECOND;
 /// How runs are proved.
 #[derive(Clone, Debug)]
 pub struct Rules {
-    /// A job fails after this many failed proofs. Each costs the liars a key. With the default, the
-    /// rests between attempts outlast any deadline first.
+    /// A job fails after this many failed proofs. Each costs the liars a key. The default is
+    /// `u32::MAX`, for no limit.
     pub max_attempts: u32,
     /// How many rounds of the sum-check a message carries.
     pub grouping: Grouping,
@@ -79,7 +79,7 @@ pub struct Rules {
 impl Default for Rules {
     fn default() -> Self {
         Self {
-            max_attempts: 128,
+            max_attempts: u32::MAX,
             grouping: Grouping::Several,
             starts_early: true,
             wait_for_witness: 24 * 3600 * SECOND,

@@ -8,21 +8,26 @@ use std::collections::BTreeSet;
 
 use shardproof_protocol::{Address, Id};
 
-use super::{Proving, runs::Live};
+use super::{Event, Proving, runs::Live};
 use crate::time::{SECOND, Time};
 
 /// How long those on a roll may take for a barrier. It doubles whenever the roll opens.
 const PATIENCE: (Time, Time) = (2 * SECOND, 32 * SECOND);
-/// Each attempt after so many begins with a rest. That bounds the journal and the replays of a run
-/// that has liars without end, and nobody else.
+/// After so many attempts, a run rests once for each opening of its roll. That slows liars who come
+/// without end, and costs nothing once the roll stays shut.
 const ATTEMPTS_WITHOUT_REST: u32 = 32;
 const ATTEMPTS_A_DOUBLING: u32 = 4;
+const MOST_DOUBLINGS: u32 = 5;
+/// A job with no limit on attempts then goes on in a fresh run, so that no journal grows without end.
+const ATTEMPTS_A_RUN: u32 = 128;
 
 pub struct Roll {
     listed: BTreeSet<Address>,
     /// Those who are connected, and not listed.
     latecomers: BTreeSet<Address>,
     patience: Time,
+    /// Whether it has opened since the last failed proof.
+    has_opened: bool,
     /// Since when the open barrier has wanted answers.
     pub waits_since: Time,
     /// Until then the run asks nothing.
@@ -39,12 +44,15 @@ impl Proving {
                 listed: self.connected.clone(),
                 latecomers: BTreeSet::new(),
                 patience: PATIENCE.0,
+                has_opened: false,
                 waits_since: self.now,
                 rests_until: None,
             });
-            let rest = |beyond: u32| SECOND << (beyond / ATTEMPTS_A_DOUBLING).min(32);
-            roll.rests_until =
-                attempt.checked_sub(ATTEMPTS_WITHOUT_REST).map(|it| self.now + rest(it));
+            let rest = |beyond: u32| SECOND << (beyond / ATTEMPTS_A_DOUBLING).min(MOST_DOUBLINGS);
+            if std::mem::take(&mut roll.has_opened) {
+                roll.rests_until =
+                    attempt.checked_sub(ATTEMPTS_WITHOUT_REST).map(|it| self.now + rest(it));
+            }
         }
     }
 
@@ -72,8 +80,11 @@ impl Proving {
 
     pub(super) fn review_rolls(&mut self) {
         let mut admitted = Vec::new();
-        for (&id, Live { run, roll, .. }) in &mut self.runs {
-            let Some(roll) = roll else { continue };
+        for (&id, Live { run, roll, is_over, .. }) in &mut self.runs {
+            let Some(roll) = roll.as_mut().filter(|_| !*is_over) else { continue };
+            if self.rules.max_attempts == u32::MAX && run.journal().attempt() > ATTEMPTS_A_RUN {
+                self.events.push_back(Event::Stuck(id));
+            }
             self.news.extend(roll.rests_until.take_if(|until| *until <= self.now).map(|_| id));
             if roll.rests_until.is_some() || run.question().is_none_or(|it| it.wanted.is_empty()) {
                 roll.waits_since = self.now;
@@ -84,6 +95,7 @@ impl Proving {
                 (roll.waits_since, roll.patience) = (self.now, PATIENCE.1.min(2 * roll.patience));
                 admitted.extend(roll.latecomers.iter().map(|&worker| (id, worker)));
                 roll.listed.append(&mut roll.latecomers);
+                roll.has_opened = true;
             }
         }
         admitted.into_iter().for_each(|(id, worker)| self.let_in(id, worker));

@@ -132,3 +132,48 @@ async fn with_nobody_else_the_job_waits_for_an_honest_worker() {
     siege.go_on(90).await;
     assert!(siege.service.is_proved());
 }
+
+/// Every request goes to one liar, for as long as any may be asked.
+#[derive(Debug)]
+struct LiarsFirst(Address);
+
+impl Placement for LiarsFirst {
+    fn choose(&self, _: usize, _: u32, workers: &[Address]) -> Option<Address> {
+        workers.iter().copied().min_by_key(|&it| (it == self.0, it))
+    }
+}
+
+/// They are connected beside an honest worker, and each spoils an attempt.
+async fn outlasts(liars: u8) -> Service {
+    let mut policy = Policy::default();
+    policy.tuning.placement = Some(Arc::new(LiarsFirst(address(HONEST))));
+    let cut = Fixture::generated(Kind::Random, u64::from(liars / 6) << 3, 0, 3);
+    let mut service = Service::with_policy(liars, cut, policy).await;
+    service.join(HONEST);
+    service.run(u64::from(liars) * SECOND / 2, script).await;
+    assert_eq!((service.is_proved(), service.faulty()), (true, liars.into()));
+    assert!(service.core.overview().failed_attempts + 1 >= u64::from(liars));
+    service
+}
+
+#[tokio::test]
+async fn a_run_with_an_honest_worker_on_its_roll_never_rests() {
+    outlasts(60).await;
+}
+
+#[tokio::test]
+async fn more_liars_than_a_journal_has_room_for_do_not_fail_the_job() {
+    let mut service = outlasts(132).await;
+    assert!(service.receipts() == 2 && service.keeps_nothing());
+}
+
+#[tokio::test]
+async fn after_a_siege_of_any_length_an_honest_worker_waits_for_one_short_rest() {
+    let mut siege = Siege::start().await;
+    while siege.service.faulty() < 64 {
+        siege.go_on(1).await;
+    }
+    siege.service.join(HONEST);
+    siege.go_on(70).await;
+    assert!(siege.service.is_proved());
+}
