@@ -6,8 +6,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use serde::{Serialize, de::DeserializeOwned};
-use shardproof_accountable::{self as accountable, Body, Head, Record};
+use shardproof_accountable::{self as accountable, Body, Entry, Head, Record};
 use shardproof_circuit::Digest;
+use shardproof_protocol::Id;
 use shardproof_prover::CutKey;
 use shardproof_store::{Blobs, Error};
 use shardproof_verifier::{Fr, VerifiedProof};
@@ -83,6 +84,13 @@ async fn get_body(blobs: &Blobs, key: &str, digest: Digest) -> Result<Bytes, Err
 pub trait StoredJournal: Sized {
     /// With the bodies that are not lost.
     async fn load(&self, blobs: &Blobs) -> Result<accountable::Journal, Error>;
+
+    /// The bodies of the records after a lost one, and those in the bucket that no record before it names.
+    async fn replies_beyond_the_loss(
+        &self,
+        run: Id,
+        blobs: &Blobs,
+    ) -> Result<Vec<Arc<Entry>>, Error>;
 }
 
 impl StoredJournal for Journal {
@@ -93,6 +101,27 @@ impl StoredJournal for Journal {
             whole.map(|(at, entry)| load_entry(entry, &entries[..at], blobs)).collect();
         Ok(try_join_all(records).await?.into_iter().collect())
     }
+
+    async fn replies_beyond_the_loss(
+        &self,
+        run: Id,
+        blobs: &Blobs,
+    ) -> Result<Vec<Arc<Entry>>, Error> {
+        let listed = blobs.list(&keys::journal(run)).await?.into_iter().filter_map(|key| {
+            Some(Stored::Blob { digest: key.rsplit_once('/')?.1.parse().ok()?, key })
+        });
+        let named = self.entries.iter().flatten().filter(|it| it.head != Head::Piece);
+        let named = named.map(|it| it.body.clone());
+        let mut bodies = Vec::from_iter(named.filter(|it| it.blobs().is_empty()).chain(listed));
+        bodies.retain(|body| self.readable().all(|it| it.body != *body));
+        let mut entries = Vec::new();
+        for body in bodies {
+            if let Some(Body::Replies(entry)) = load_body(&body, blobs).await? {
+                entries.push(entry);
+            }
+        }
+        Ok(entries)
+    }
 }
 
 async fn load_entry(
@@ -100,12 +129,16 @@ async fn load_entry(
     before: &[&EntryRecord],
     blobs: &Blobs,
 ) -> Result<Record, Error> {
-    let body = match entry.body.salvage::<Option<Body>>(blobs).await {
-        // Answers can be asked for again, and the record has their signatures.
-        Err(Error::Unreadable(_)) => None,
-        body => body?.flatten(),
-    };
+    let body = load_body(&entry.body, blobs).await?;
     Ok(Record { head: entry.head.clone(), body: body.or_else(|| entry.signatures(before)) })
+}
+
+async fn load_body(body: &Stored, blobs: &Blobs) -> Result<Option<Body>, Error> {
+    match body.salvage::<Option<Body>>(blobs).await {
+        // Answers can be asked for again, and the record has their signatures.
+        Err(Error::Unreadable(_)) => Ok(None),
+        body => Ok(body?.flatten()),
+    }
 }
 
 pub(crate) async fn save_proof(

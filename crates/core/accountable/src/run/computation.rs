@@ -15,7 +15,7 @@ use shardproof_prover::{
 use shardproof_verifier::{VerifiedProof, verify};
 
 use super::{Assignment, Entry, Pin, inquiries::Alibi};
-use crate::{Address, Evidence, Judge, Mistrial, Reply, Request, Testimony, Verdict, WrongInput};
+use crate::{Address, Evidence, Judge, Mistrial, Request, Testimony, Verdict, WrongInput};
 
 /// A barrier with all its answers, each of the right shape.
 #[derive(Clone)]
@@ -78,7 +78,7 @@ pub(crate) enum Kind {
 pub(crate) struct Trial {
     pub chunk: u32,
     /// Each with its barrier.
-    pub replies: Vec<(usize, Request, Reply)>,
+    pub replies: Vec<(usize, Request, Testimony)>,
     pub purpose: Purpose,
     /// If it holds, the replies are not replayed, except that a repair judges the opening.
     pub alibi: Option<Alibi>,
@@ -174,6 +174,17 @@ impl Computation {
         Self { assignment, kind: Kind::Settle(Arc::new(request), replies) }
     }
 
+    /// The same for replies to several requests of one chunk, each with its barrier. The chunk is
+    /// built only once for them.
+    pub fn trial(
+        assignment: Arc<Assignment>,
+        chunk: u32,
+        replies: Vec<(usize, Request, Testimony)>,
+    ) -> Self {
+        let trial = Trial { chunk, replies, purpose: Purpose::SecondLook, alibi: None };
+        Self { assignment, kind: Kind::Trial(trial) }
+    }
+
     /// What must be fetched first, if anything.
     pub fn reads(&self) -> Option<Reads> {
         let replay = self.assignment.plan.replay();
@@ -226,7 +237,7 @@ impl Computation {
                 Some((request, replies.clone()))
             }
             Kind::Trial(Trial { purpose: Purpose::Early, replies, .. }) => {
-                replies.last().map(|(_, request, reply)| (request, vec![reply.into()]))
+                replies.last().map(|(_, request, reply)| (request, vec![reply.clone()]))
             }
             _ => None,
         }
@@ -378,21 +389,21 @@ impl Computation {
                 }
                 if let Some((barrier, request, reply)) = replies.last()
                     && alibi.barriers == [*barrier]
-                    && let Some(lie) = judge.convict(request, reply)?
+                    && let Some(lie) = judge.convict(request, reply.clone())?
                     && let truth = judge.truth(request)?
                     && truth.is_opening()
                 {
                     lies.push(lie);
                     let truth = truth.to_bytes().into();
-                    return Ok(Learnt::Opened { chunk, liar: reply.worker(), truth });
+                    return Ok(Learnt::Opened { chunk, liar: reply.worker, truth });
                 }
             }
             for (barrier, request, reply) in replies {
-                if !liars.contains(&reply.worker())
-                    && let Some(lie) = judge.convict(request, reply)?
+                if !liars.contains(&reply.worker)
+                    && let Some(lie) = judge.convict(request, reply.clone())?
                 {
                     truth = truth.or(Some((*barrier, judge.truth(request)?)));
-                    liars.push(reply.worker());
+                    liars.push(reply.worker);
                     lies.push(lie);
                 }
             }
@@ -421,6 +432,6 @@ impl Computation {
 
 impl Trial {
     fn signers(&self) -> impl Iterator<Item = Option<Address>> {
-        self.replies.iter().map(|(_, _, reply)| Some(reply.worker()))
+        self.replies.iter().map(|(_, _, reply)| Some(reply.worker))
     }
 }

@@ -24,7 +24,7 @@ use super::{
     computation::{Kind, Passed, Purpose, Trial, history},
     worklog::pass_again,
 };
-use crate::{Address, Judge, Mistrial, Reply, Request};
+use crate::{Address, Judge, Mistrial, Reply, Request, Testimony};
 
 /// What the checks make of the attempts that failed with all their answers, and of one that was given up.
 #[derive(Default)]
@@ -180,10 +180,11 @@ impl Inquiry {
         convicts: &BTreeSet<Address>,
     ) -> Option<Computation> {
         let signed = self.steps.iter().enumerate();
-        let signed =
-            signed.filter_map(|(at, it)| Some((at, it.request.clone(), it.reply.clone()?)));
+        let signed = signed.filter_map(|(at, it)| {
+            Some((at, it.request.clone(), Testimony::from(it.reply.as_ref()?)))
+        });
         let (mut theirs, replies): (Vec<_>, Vec<_>) =
-            signed.partition(|(.., reply)| convicts.contains(&reply.worker()));
+            signed.partition(|(.., reply)| convicts.contains(&reply.worker));
         theirs.retain(|(at, ..)| !self.steps[*at].is_known);
         let has_new_liar = self.lies().any(|it| !convicts.contains(&it.worker()));
         if replies.is_empty() || !(self.fails || has_new_liar) {

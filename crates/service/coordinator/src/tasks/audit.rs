@@ -1,21 +1,19 @@
-//! Replaying each request that got different answers, each chunk that may hide a second liar, and a
-//! random one of each worker's unvouched answers. With no proof, it replays as many more as it may.
+//! Replaying each request that got different answers, and each chunk that may hide a second liar.
+//! The [samples](super::samples) follow.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::sync::Arc;
 
-use rand::{
-    SeedableRng,
-    seq::{IndexedRandom, SliceRandom},
-};
-use rand_chacha::ChaCha12Rng;
-use shardproof_accountable::{Assignment, Computation, Line, Request, Testimony};
+use shardproof_accountable::{Assignment, Computation, Journal, Request, Run, Testimony};
 use shardproof_protocol::{Id, JobName};
-use shardproof_prover::{CutKey, Query};
+use shardproof_prover::CutKey;
 
-use super::court::Court;
+use super::{court::Court, samples::sample};
 use crate::{
     Workshop,
-    proving::tasks::{Audit, Audited, Clearance, Lack, Load},
+    proving::{
+        Places,
+        tasks::{Audit, Audited, Clearance, Lack},
+    },
     records::{DoubtRecord, RunInputs, RunRecord},
     registrations::read_cut_key,
     setback::{KeyName, Setback},
@@ -23,16 +21,8 @@ use crate::{
     storing::StoredJournal,
 };
 
-/// Blame is paid for too. So in a run that was proved, one sample for this many chunks is the most
-/// that goes to workers whose pay does not depend on it.
-const CHUNKS_PER_SAMPLE_IF_PROVED: usize = 8;
-/// In a run with no proof, so many more answers are replayed, within this part of the allowance.
-const MORE_SAMPLES: usize = 256;
-const SHARE_OF_ALLOWANCE: usize = 4;
-
 pub(super) async fn audit(task: &Audit, shop: &Workshop) -> Result<Audited, Setback> {
-    let (journal, is_proved) =
-        (task.journal.load(&shop.blobs).await?, task.journal.record.is_proved());
+    let (journal, is_proved) = (journal(task, shop).await?, task.journal.record.is_proved());
     let mut lines = journal.lines(is_proved);
     lines.retain(|line| line.testimony().is_some() && !task.liars.contains(&line.worker));
     let barriers = task.journal.record.plan().barriers().len();
@@ -51,20 +41,9 @@ pub(super) async fn audit(task: &Audit, shop: &Workshop) -> Result<Audited, Setb
         Ok(Audited { clearance, lacks: matters.then_some(lack), ..Audited::default() })
     };
 
-    let own = &task.journal.record.inputs;
-    let RunInputs { upload, manifest, .. } = task.stand_in.as_ref().map_or(own, |it| &it.1).clone();
-    let Some(key) = read_cut_key(shop, own.cut).await? else {
-        tracing::error!(cut = %own.cut, "no answer can be replayed, since both copies of a cut key are lost");
-        return without(Lack::Key(KeyName { digest: own.cut, bytes: 0 }));
-    };
-    let spec = spec(task, &key, upload)?;
-    let load = Load { spec, manifest, journal: task.journal.clone(), max_attempts: u32::MAX };
-    let (run, places) = match super::load(&load, shop).await {
-        Err(Setback::Lost(loss)) => {
-            tracing::error!(run = %task.run, "no answer can be replayed: {loss}");
-            return without(Lack::Slice);
-        }
-        loaded => loaded?,
+    let (run, places) = match assign(task, shop).await? {
+        Ok((assignment, places)) => (Run::new(assignment, journal.clone(), u32::MAX), places),
+        Err(lack) => return without(lack),
     };
     let (assignment, has_stand_in) = (run.assignment().clone(), task.stand_in.is_some());
     let read = move || {
@@ -132,60 +111,40 @@ pub(super) async fn audit(task: &Audit, shop: &Workshop) -> Result<Audited, Setb
     Ok(Audited { convictions, lost: lost.into_values().collect(), lost_keys, ..audited })
 }
 
-/// Replays one line of each worker. A step is drawn as often as it is dear. If it cannot be
-/// replayed, another is drawn.
-async fn sample(
+/// If a record is lost, it goes on with the replies that outlived it. Those are judged, but get no pay.
+async fn journal(task: &Audit, shop: &Workshop) -> Result<Journal, Setback> {
+    let mut journal = task.journal.load(&shop.blobs).await?;
+    if task.journal.entries.contains(&None)
+        && let Ok((assignment, _)) = assign(task, shop).await?
+    {
+        let entries = task.journal.replies_beyond_the_loss(task.run, &shop.blobs).await?;
+        let mend = move || {
+            journal.continue_with(&assignment, &entries);
+            journal
+        };
+        return Ok(shop.compute(mend).await?);
+    }
+    Ok(journal)
+}
+
+/// With the witness of the stand-in, if there is one.
+async fn assign(
     task: &Audit,
-    court: &mut Court<'_>,
-    lines: Vec<Line<'_>>,
-    assignment: &Arc<Assignment>,
-    queries: &[Query],
-) -> Result<Audited, Setback> {
-    let (mut rng, costs) =
-        (ChaCha12Rng::from_seed(task.seed), task.journal.record.plan().usual_costs());
-    let most =
-        (assignment.chunks() as usize).div_ceil(CHUNKS_PER_SAMPLE_IF_PROVED).min(task.allowance);
-    let (mut audited, mut lost_chunks) = (Audited::default(), BTreeMap::new());
-    let replay_of = |line: &Line| {
-        let (request, replies) = (line.request(assignment, queries)?, vec![line.testimony()?]);
-        Some(Computation::settle(assignment.clone(), request, replies))
+    shop: &Workshop,
+) -> Result<Result<(Assignment, Places), Lack>, Setback> {
+    let (own, plan) = (&task.journal.record.inputs, task.journal.record.plan());
+    let RunInputs { upload, manifest, .. } = task.stand_in.as_ref().map_or(own, |it| &it.1);
+    let Some(key) = read_cut_key(shop, own.cut).await? else {
+        tracing::error!(cut = %own.cut, "no answer can be replayed, since both copies of a cut key are lost");
+        return Ok(Err(Lack::Key(KeyName { digest: own.cut, bytes: 0 })));
     };
-    let mut rest = Vec::new();
-    for own in by_worker(lines, &mut rng) {
-        let (worker, is_spare) = (own[0].worker, own[0].is_consistent);
-        let (mut left, mut lacks) = (Vec::from_iter(0..own.len()), None);
-        let mut is_done = is_spare && audited.samples >= most || court.convicts.contains(&worker);
-        while !is_done
-            && let Ok(&drawn) = left.choose_weighted(&mut rng, |&it| costs[own[it].barrier].max(1))
-        {
-            left.retain(|&it| it != drawn);
-            let line = own[drawn];
-            let Some(sample) = replay_of(&line) else { continue };
-            if !lost_chunks.contains_key(&line.chunk) {
-                lost_chunks.extend(court.replay(sample).await?.map(|lack| (line.chunk, lack)));
-            }
-            let lack = lost_chunks.get(&line.chunk).copied();
-            (is_done, lacks) = (lack.is_none(), lacks.max(lack));
-            audited.samples += usize::from(is_done);
+    match super::assign(spec(task, &key, *upload)?, manifest, plan, shop).await {
+        Err(Setback::Lost(loss)) => {
+            tracing::error!(run = %task.run, "no answer can be replayed: {loss}");
+            Ok(Err(Lack::Slice))
         }
-        match is_done || is_spare {
-            true => audited.clearance.passed.extend([worker]),
-            false => audited.lacks = audited.lacks.max(lacks),
-        }
-        rest.extend(left.into_iter().map(|it| own[it]));
+        assigned => assigned.map(Ok),
     }
-    rest.retain(|_| !task.journal.record.is_proved());
-    rest.shuffle(&mut rng);
-    rest.truncate(MORE_SAMPLES.min(task.allowance / SHARE_OF_ALLOWANCE));
-    for line in rest {
-        let is_open =
-            !court.convicts.contains(&line.worker) && !lost_chunks.contains_key(&line.chunk);
-        if let Some(sample) = replay_of(&line).filter(|_| is_open) {
-            lost_chunks.extend(court.replay(sample).await?.map(|lack| (line.chunk, lack)));
-            audited.samples += 1;
-        }
-    }
-    Ok(audited)
 }
 
 /// Each request with its replies, but for those of convicts.
@@ -206,21 +165,4 @@ fn spec(task: &Audit, key: &[u8], upload: Id) -> Result<RunSpec, Setback> {
     let key = Arc::new(CutKey::from_bytes(key).map_err(Setback::lost)?);
     let (job, witnesses) = (JobName { tenant, batch, run: task.run }, outline.stacking.witnesses);
     Ok(RunSpec { job, circuit, cut, key, witnesses, statement, upload, calculated: None })
-}
-
-/// Each worker's lines that need a sample, or all of its lines if none does. Those workers come last,
-/// and the order is otherwise random. No check reads an answer of which only the signature is left, so
-/// such lines get a sample of their own.
-fn by_worker<'a>(lines: Vec<Line<'a>>, rng: &mut ChaCha12Rng) -> Vec<Vec<Line<'a>>> {
-    let mut own = BTreeMap::<_, Vec<_>>::new();
-    for line in lines {
-        own.entry((line.worker, line.lost.is_some())).or_default().push(line);
-    }
-    let mut all = Vec::from_iter(own.into_values());
-    for lines in all.iter_mut().filter(|lines| !lines.iter().all(|it| it.is_consistent)) {
-        lines.retain(|line| !line.is_consistent);
-    }
-    all.shuffle(rng);
-    all.sort_by_key(|lines| lines[0].is_consistent);
-    all
 }

@@ -5,11 +5,13 @@ mod audit;
 mod court;
 mod doubt;
 mod inputs;
+mod samples;
 
 use std::panic::AssertUnwindSafe;
 
 use futures::FutureExt;
-use shardproof_accountable::{Evidence, Outcome, Run, Verdict};
+use shardproof_accountable::{Assignment, Evidence, Outcome, Run, Verdict};
+use shardproof_prover::Plan;
 use shardproof_verifier::parse_public;
 
 use self::inputs::{fetch, make_spares, unread};
@@ -20,8 +22,9 @@ use crate::{
         Conviction, Places,
         tasks::{Compute, Done, Load, Task, Work},
     },
-    records::Manifest,
+    records::{Manifest, Stored},
     setback::Setback,
+    spec::RunSpec,
     storing::{StoredJournal, StoredValue, save_proof},
 };
 
@@ -73,17 +76,26 @@ async fn compute(task: &Compute, shop: &Workshop) -> Result<Outcome, Setback> {
 }
 
 async fn load(task: &Load, shop: &Workshop) -> Result<(Run, Places), Setback> {
-    let Manifest { public, log_chunk, slices } = task.manifest.load(&shop.blobs).await?;
-    if log_chunk != task.spec.key.log_chunk {
+    let Load { spec, manifest, journal, max_attempts } = task;
+    let (assignment, places) = assign(spec.clone(), manifest, journal.record.plan(), shop).await?;
+    Ok((Run::new(assignment, journal.load(&shop.blobs).await?, *max_attempts), places))
+}
+
+async fn assign(
+    spec: RunSpec,
+    manifest: &Stored,
+    plan: Plan,
+    shop: &Workshop,
+) -> Result<(Assignment, Places), Setback> {
+    let Manifest { public, log_chunk, slices } = manifest.load(&shop.blobs).await?;
+    if log_chunk != spec.key.log_chunk {
         return Err(Setback::Lost(format!(
             "the witness was sliced for chunks of 2^{log_chunk}, and the keys of that cut are gone"
         )));
     }
     let public = parse_public(&public).map_err(Setback::lost)?;
-    let plan = task.journal.record.plan();
-    let places = Places::new(task.spec.clone(), &plan, slices.into_iter().map(Some).collect());
-    let assignment = places.assignment(public, plan);
-    Ok((Run::new(assignment, task.journal.load(&shop.blobs).await?, task.max_attempts), places))
+    let places = Places::new(spec, &plan, slices.into_iter().map(Some).collect());
+    Ok((places.assignment(public, plan), places))
 }
 
 async fn file(shop: &Workshop, lies: &[(Verdict, Evidence)]) -> Result<Vec<Conviction>, Setback> {

@@ -54,17 +54,29 @@ async fn no_answer_is_safe_from_the_sample() {
 
 /// One worker has given 1,024 answers, and one of them is false.
 #[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn nor_is_one_among_more_than_an_audit_replays() {
+async fn nor_is_one_among_a_thousand() {
     let cut = Fixture::generated(Kind::Random, 4096, 0, 2);
-    let mut outcomes = BTreeSet::new();
-    for seed in 0..32 {
+    for seed in 0..4 {
         let mut trial = Trial::of([cut.clone(), cut.clone()], |_| true).await;
         (trial.seed, trial.cancelled_at) = ([seed; 32], Some(1));
         trial.run(|turn| (0, if turn.chunk == 500 { Says::Garbage } else { Says::Truth })).await;
-        if outcomes.insert(trial.convicts.len()) && outcomes.len() == 2 {
-            break;
-        }
+        assert_eq!(trial.convicts.len(), 1, "{seed}");
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn nor_is_one_among_more_than_an_audit_replays() {
+    let mut service = Service::start(1).await;
+    service.holds = |task| matches!(task.work, Work::Audit(_));
+    service.run(SECOND, |_, it| only_wires(0, it).into_iter().map(|it| it.max(1)).collect()).await;
+    service.cancel().await;
+    let (mut task, mut outcomes) = (service.tasks.pop_front().unwrap(), BTreeSet::new());
+    for seed in 0..32 {
+        let Work::Audit(audit) = &mut task.work else { unreachable!() };
+        (audit.allowance, audit.seed) = (CHUNKS as usize / 2, [seed; 32]);
+        let Ok(Done::Audited(done)) = service.shop.perform(&task).await else { unreachable!() };
+        outcomes.insert(done.convictions.len());
     }
     assert!(outcomes.contains(&1));
     assert!(outcomes.len() == 1, "known issue: the false answer was not drawn, and is paid");

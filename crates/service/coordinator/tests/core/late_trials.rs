@@ -691,20 +691,51 @@ async fn its_liar_is_convicted_though_the_replies_were_lost_before_that() {
     assert!(convicts == 1, "known issue: no copy of the signature exists");
 }
 
-/// The job goes on in a fresh run.
-#[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn so_is_one_whose_journal_entry_has_lost_every_copy() {
+/// The entry with the lie is destroyed, and the job goes on in a fresh run.
+async fn convicts_without_the_entry(is_body_lost_too: bool) -> usize {
     let mut service = Service::start(4).await;
     service.run(500 * MILLISECOND, lies_in_the_table).await;
     service.store.0.iter_mut().rfind(|(key, _)| key.starts_with("entry/")).unwrap().1.clear();
+    if is_body_lost_too {
+        service.damage_blobs(keys::JOURNALS).await;
+    }
     service.change_leader();
     (0..4).for_each(|worker| service.join(worker));
     service.run(5 * SECOND, truth).await;
     let lost = service.receipt(0).await;
     let mut lines = lost.workers.iter().flat_map(|it| &it.lines);
     assert!(service.is_proved() && lines.all(|it| lost.steps[it.barrier as usize] != "table"));
-    assert!(service.faulty() == 1, "known issue: no copy of the signature can be found");
+    service.faulty()
+}
+
+#[tokio::test]
+async fn so_is_one_whose_journal_entry_has_lost_every_copy() {
+    assert_eq!(convicts_without_the_entry(false).await, 1);
+}
+
+/// With so many chunks, the replies of every barrier are a blob.
+#[tokio::test]
+async fn so_is_one_who_lied_after_the_lost_entry() {
+    let mut service = Service::with_cut(4, Fixture::generated(Kind::Random, 3000, 0, 2)).await;
+    let script: Script = |worker, it| match it.query.name() {
+        "table" if worker == 0 => vec![0],
+        "open" => Vec::new(),
+        _ => truth(worker, it),
+    };
+    while service.asked.iter().all(|it| it.1 != "open") {
+        service.run(10 * MILLISECOND, script).await;
+    }
+    service.store.0.iter_mut().find(|(key, _)| key.starts_with("entry/")).unwrap().1.clear();
+    service.change_leader();
+    service.run(SECOND, truth).await;
+    assert_eq!((service.faulty(), service.receipts()), (1, 1));
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn so_is_one_whose_signature_is_destroyed_in_both_stores() {
+    let convicts = convicts_without_the_entry(true).await;
+    assert!(convicts == 1, "known issue: no copy of the signature exists");
 }
 
 async fn with_a_lie_and_damaged_slices() -> Service {
