@@ -92,6 +92,7 @@ mod tests {
         let [outer, inner, over] = [1, 2, 3].map(|byte| Id([byte; 16]));
         let record = |run| RunRecord {
             calculated: None,
+            fork: None,
             tenant: "alice".into(),
             batch: 0,
             first_receipt: 0,

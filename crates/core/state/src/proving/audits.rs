@@ -9,14 +9,13 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use rand::RngExt;
 use shardproof_circuit::Digest;
 use shardproof_protocol::Id;
-use shardproof_writes::Write;
 
 use super::{
     Proving,
     tasks::{Audit, Audited, Clearance, Lack, Work},
 };
 use crate::{
-    records::{Journal, key},
+    records::{Journal, Stored},
     time::{SECOND, Time},
 };
 
@@ -37,6 +36,8 @@ pub struct Audits {
     refilled_at: BTreeMap<String, Time>,
     /// The runs that have their receipts, and a trial that is still open.
     pub unsolved: BTreeSet<Id>,
+    /// The receipt of each of them whose unchecked lines a second receipt may pay.
+    pub first_receipts: BTreeMap<Id, Stored>,
     /// The runs that have failed in this term with nobody to blame.
     pub explained: BTreeSet<Id>,
     /// For each audited run that waits for its receipt, whom that may pay.
@@ -44,8 +45,8 @@ pub struct Audits {
 }
 
 impl Audits {
-    pub fn new(unsolved: BTreeSet<Id>) -> Self {
-        Self { unsolved, ..Self::default() }
+    pub fn new(unsolved: BTreeSet<Id>, first_receipts: BTreeMap<Id, Stored>) -> Self {
+        Self { unsolved, first_receipts, ..Self::default() }
     }
 
     pub fn enqueue(&mut self, run: Id) {
@@ -67,6 +68,11 @@ impl Audits {
     pub fn end(&mut self, audit: &Audit) {
         self.is_busy = false;
         self.stalled.remove(&audit.journal.record.tenant);
+    }
+
+    /// Whether the run has had its last receipt.
+    fn is_paid(&self, run: Id) -> bool {
+        self.unsolved.contains(&run) && !self.first_receipts.contains_key(&run)
     }
 
     /// The time until the allowance of this run's tenant is whole again.
@@ -121,8 +127,8 @@ impl Proving {
 
     /// Whether the run's receipt must wait for an audit.
     pub(super) fn audit_first(&mut self, run: Id) -> bool {
-        let must_wait = self.audits.unsolved.contains(&run)
-            || self.needs_audit(run) && !self.audits.cleared.contains_key(&run);
+        let must_wait = (self.audits.unsolved.contains(&run) || self.needs_audit(run))
+            && !self.audits.cleared.contains_key(&run);
         self.audits.due.extend(must_wait.then_some(run));
         must_wait
     }
@@ -143,7 +149,7 @@ impl Proving {
             liars: self.convicts.clone(),
             doubts: self.sliceless_doubts_of(run),
             allowance: ((TIME_TO_REFILL - spent) / price(&journal)) as usize,
-            is_paid: self.audits.unsolved.contains(&run),
+            is_paid: self.audits.is_paid(run),
             is_explained: self.audits.explained.contains(&run),
             is_overdue: false,
             stand_in: self.stand_in(run).map(|it| (it, self.journals[&it].record.inputs.clone())),
@@ -162,7 +168,8 @@ impl Proving {
         self.audits.end(audit);
         self.convict(convictions);
         lost_keys.into_iter().for_each(|key| self.key_recalls.seek(key, run, self.now));
-        let is_lacked = lacks.is_some() && stand_in.is_none() && !audit.is_paid;
+        let is_unsolved = self.audits.unsolved.contains(&run);
+        let is_lacked = lacks.is_some() && stand_in.is_none() && !is_unsolved;
         if is_lacked && self.recall_slices(run, lost) {
             return self.audits.enqueue(run);
         }
@@ -175,13 +182,13 @@ impl Proving {
                 }
                 self.audits.enqueue(run);
             }
-            // Nobody sends a witness for a statement that is proved.
-            Some(Lack::Slice) if !journal.record.is_proved() => {
+            // Nobody sends a witness for a statement that is proved. After the receipt, only a trial waits for one.
+            Some(Lack::Slice)
+                if !(journal.record.is_proved() || is_unsolved && clearance.untried.is_empty()) =>
+            {
                 self.await_witness(run, clearance, stand_in.as_ref().map(|(run, _)| *run));
             }
-            _ if self.audits.unsolved.remove(&run) => {
-                self.drop_journal(run, vec![Write::Delete(key::unsolved(run))]);
-            }
+            _ if audit.is_paid => self.drop_journal(run, Vec::new()),
             _ => {
                 self.slice_waits.remove(&run);
                 let Clearance { passed, untried: untriable, .. } = clearance;

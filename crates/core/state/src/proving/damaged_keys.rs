@@ -4,14 +4,14 @@
 //! witness stay. A key may never be mended, so a circuit with too many such runs is paused.
 //!
 //! The run's receipt waits for a day. The run is then *overdue*: its receipt pays all whom no open
-//! trial could convict, and the run stays as unsolved. A receipt cannot be amended, so one that would
-//! pay nobody waits for another day.
+//! trial could convict, and the run stays as unsolved. Once the key is mended, a second receipt pays
+//! those who are then cleared.
 
 use std::collections::BTreeSet;
 
 use shardproof_accountable::Run;
 use shardproof_circuit::Digest;
-use shardproof_protocol::{Address, Id, api::Receipt};
+use shardproof_protocol::{Address, Id};
 
 use super::{
     Event, Proving, TASK_RETRY_DELAY,
@@ -162,18 +162,6 @@ impl Proving {
     /// Those whose doubted replies in this run cannot be judged until a key is mended.
     pub(super) fn doubted_without_key(&self, run: Id) -> Vec<Address> {
         self.key_waits_of(run).flat_map(|wait| &wait.doubted).copied().collect()
-    }
-
-    /// Whether this is an overdue run's draft that pays nobody. The run then waits again.
-    pub(super) fn waits_again(&mut self, draft: &Receipt) -> bool {
-        let honest = draft.workers.iter().filter(|it| !self.convicts.contains(&it.worker));
-        let pays = honest.flat_map(|it| &it.lines).any(|line| line.credit.is_earned());
-        let waits = !pays && self.overdue.remove(&draft.run);
-        if waits {
-            self.audits.cleared.remove(&draft.run);
-            self.account(draft.run);
-        }
-        waits
     }
 
     /// A registration has stored this cut's keys, so the tasks that wait for them need no delay.

@@ -189,6 +189,7 @@ impl Proving {
         let ProvingRecords {
             journals,
             unsolved,
+            first_receipts,
             waited,
             doubts,
             mut strays,
@@ -217,7 +218,7 @@ impl Proving {
             behind_filing: Vec::new(),
             verdicts,
             acceptances: VecDeque::new(),
-            audits: Audits::new(unsolved),
+            audits: Audits::new(unsolved, first_receipts),
             feed: Feed::new(history, fork, feed, receipts),
             spares: Spares::default(),
             failed_attempts: 0,

@@ -1,5 +1,8 @@
 //! A run's journal ends as a receipt. Receipts form a chain, so they are drafted side by side, and
 //! then numbered and signed in order.
+//!
+//! A run that stays unsolved gets a *second receipt* once its trials have been held. That pays the
+//! lines which the first left unchecked, and which are cleared by then.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -135,17 +138,24 @@ impl Proving {
             }
             let clearance = self.audits.cleared.get(&run).cloned().unwrap_or_default();
             let in_memory = self.feed.in_memory.remove(&run).map(|(journal, _)| journal);
+            let first = self.audits.first_receipts.get(&run).cloned();
             let account =
-                Account { run, journal: self.journals[&run].clone(), in_memory, clearance };
+                Account { run, journal: self.journals[&run].clone(), in_memory, clearance, first };
             self.spawn(run, Work::Account(Box::new(account)));
         }
     }
 
-    pub(super) fn drafted(&mut self, draft: Receipt) {
+    pub(super) fn drafted(&mut self, mut draft: Receipt) {
         let (run, weight) = (draft.run, self.feed.drafting.remove(&draft.run));
+        if self.audits.unsolved.contains(&run) {
+            draft.workers.retain(|it| !self.convicts.contains(&it.worker));
+            if draft.workers.is_empty() {
+                return self.drop_journal(run, Vec::new());
+            }
+        }
         if draft.workers.iter().any(|it| self.may_be_an_unread_convict(it.worker)) {
             self.feed.behind_pages.push(draft.run);
-        } else if !self.waits_again(&draft) {
+        } else {
             self.feed.drafts.push(draft);
             self.feed.drafting.extend(weight.map(|weight| (run, weight)));
         }
@@ -171,6 +181,7 @@ impl Proving {
         *is_signing = true;
         let sign = Sign {
             drafts: drafts.drain(..count).collect(),
+            seconds: self.audits.unsolved.clone(),
             liars: self.convicts.clone(),
             history: *history,
             head: *head,
@@ -193,12 +204,16 @@ impl Proving {
         feed.head = FeedHead { count: number + 1, last: Some(digest) };
         let mut writes =
             vec![put(key::receipt(number), &receipt), put(key::receipt_count(), &feed.head)];
-        feed.recent.insert(number, receipt);
+        feed.recent.insert(number, receipt.clone());
         let was_overdue = self.overdue.remove(&run);
-        if self.audits.cleared.remove(&run).is_none_or(|it| it.untried.is_empty()) {
+        let has_trial = self.audits.cleared.remove(&run).is_some_and(|it| !it.untried.is_empty());
+        if !(has_trial || was_overdue) || self.audits.unsolved.contains(&run) {
             return self.drop_journal(run, writes);
         }
-        writes.push(put(key::unsolved(run), &()));
+        // Before a fork, a receipt that is lost may have paid the lines that this one leaves unchecked.
+        let first = (self.journals[&run].record.fork == self.feed.fork).then_some(receipt);
+        writes.push(put(key::unsolved(run), &first));
+        self.audits.first_receipts.extend(first.map(|first| (run, first)));
         self.emit(Event::Commit(writes));
         self.audits.unsolved.insert(run);
         if was_overdue {
@@ -210,10 +225,13 @@ impl Proving {
     pub(super) fn drop_journal(&mut self, run: Id, mut writes: Vec<Write>) {
         let journal = self.journals.remove(&run).expect("a journal stays until its receipt");
         self.audits.explained.remove(&run);
+        self.audits.cleared.remove(&run);
+        self.audits.first_receipts.remove(&run);
         self.feed.in_memory.remove(&run);
         self.slice_waits.remove(&run);
         self.unread_until.remove(&run);
         writes.push(Write::Delete(key::run(run)));
+        writes.extend(self.audits.unsolved.remove(&run).then(|| Write::Delete(key::unsolved(run))));
         writes.extend(self.waited.remove(&run).map(|_| Write::Delete(key::waited(run))));
         writes.extend(self.drop_sliceless_doubts(run));
         writes.extend((0..journal.entries.len()).map(|n| Write::Delete(key::entry(run, n))));

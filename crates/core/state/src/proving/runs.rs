@@ -103,6 +103,7 @@ impl Proving {
     pub fn start(&mut self, spec: RunSpec, manifest: Stored) -> Write {
         let plan = Plan::new(&spec.key, spec.witnesses.into(), self.rules.grouping);
         let record = RunRecord::new(&spec, manifest.clone(), &plan, self.feed_head().count);
+        let record = RunRecord { fork: self.fork(), ..record };
         let write = put(key::run(spec.job.run), &record);
         self.journals.insert(spec.job.run, Journal { record, entries: Vec::new() });
         self.take_over(spec, manifest);

@@ -149,12 +149,16 @@ pub struct Account {
     pub in_memory: Option<accountable::Journal>,
     /// What the run's audit found.
     pub clearance: Clearance,
+    /// The run's first receipt, if this is its second.
+    pub first: Option<Stored>,
 }
 
 /// Work that gives drafts their places at the end of the feed, and signs and stores them.
 #[derive(Clone)]
 pub struct Sign {
     pub drafts: Vec<Receipt>,
+    /// The runs that have a receipt already.
+    pub seconds: BTreeSet<Id>,
     pub liars: BTreeSet<Address>,
     pub history: Id,
     pub head: FeedHead,
@@ -179,7 +183,7 @@ pub struct Audit {
     pub doubts: Vec<DoubtRecord>,
     /// After so many samples, it takes only those on which a worker's pay depends.
     pub allowance: usize,
-    /// Whether the run has its receipt. It then holds its trials, and takes no samples.
+    /// Whether the run has its last receipt. It then holds its trials, and takes no samples.
     pub is_paid: bool,
     /// Whether this leader's blame has found that the run's last proof failed for its witness.
     pub is_explained: bool,

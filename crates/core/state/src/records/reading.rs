@@ -79,6 +79,8 @@ pub struct ProvingRecords {
     pub journals: BTreeMap<Id, Journal>,
     /// The runs whose journals have stayed after their receipts, for a trial that lacks its inputs.
     pub unsolved: BTreeSet<Id>,
+    /// The receipt of each of them whose unchecked lines a second receipt may pay.
+    pub first_receipts: BTreeMap<Id, Stored>,
     /// How long some runs' receipts had waited for damaged data, when last noted.
     pub waited: BTreeMap<Id, Time>,
     /// By key.
@@ -231,10 +233,12 @@ impl Records {
                 self.proving.journals.insert(id.parse()?, journal);
             }
             ["entry", run, number] => self.add_entry(run, number, Some(decode(value)?))?,
-            // All that matters is in the key, which sorts after its run's.
+            // It sorts after its run's. Earlier versions gave it no value.
             ["unsolved", run] => {
                 let run = Some(run.parse()?).filter(|run| self.proving.journals.contains_key(run));
                 self.proving.unsolved.extend(run);
+                let first: Option<Stored> = decode(value).unwrap_or_default();
+                self.proving.first_receipts.extend(run.zip(first));
             }
             ["waited", run] => drop(self.proving.waited.insert(run.parse()?, decode(value)?)),
             ["doubt", _] => drop(self.proving.doubts.insert(key.into(), decode(value)?)),

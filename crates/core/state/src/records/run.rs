@@ -41,6 +41,9 @@ pub struct RunRecord {
     /// The lots that its receipt pays for.
     #[serde(deserialize_with = "none_at_the_end")]
     pub calculated: Option<Calculated>,
+    /// The service's latest fork when it began.
+    #[serde(deserialize_with = "none_at_the_end")]
+    pub fork: Option<Id>,
 }
 
 /// Enough to replay a run's requests once its job has moved on.
@@ -72,6 +75,7 @@ impl RunRecord {
             first_receipt,
             statement: spec.statement,
             calculated: spec.calculated.as_deref().cloned(),
+            fork: None,
         }
     }
 

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use futures::future::try_join_all;
 use shardproof_accountable::{Line, Part};
 use shardproof_protocol::{
-    Identity, Lot, SignedReceipt,
+    Address, Id, Identity, Lot, SignedReceipt,
     api::{Credit, Receipt, ReceiptLine, WorkerReceipt},
 };
 
@@ -17,6 +17,8 @@ use crate::{
     storing::{StoredJournal, StoredValue},
 };
 
+type Lines = BTreeMap<Address, Vec<ReceiptLine>>;
+
 /// It needs only the journal and its audit, so any later leader can draw it up as well.
 pub(super) async fn draft(task: &Account, shop: &Workshop) -> Result<Done, Setback> {
     let record = &task.journal.record;
@@ -24,7 +26,7 @@ pub(super) async fn draft(task: &Account, shop: &Workshop) -> Result<Done, Setba
         Some(journal) => journal.clone(),
         None => task.journal.load(&shop.blobs).await?,
     };
-    let mut lines: BTreeMap<_, Vec<_>> = BTreeMap::new();
+    let mut lines = Lines::new();
     for line @ Line { worker, chunk, barrier, part, .. } in journal.lines(record.is_proved()) {
         let credit = match part {
             Part::Late => Credit::Late,
@@ -51,6 +53,11 @@ pub(super) async fn draft(task: &Account, shop: &Workshop) -> Result<Done, Setba
             lines.entry(worker).or_default().push(line);
         }
     }
+    if let Some(first) = &task.first {
+        let first = first.salvage::<ReceiptRecord>(&shop.blobs).await?;
+        let first = first.map(|it| SignedReceipt::from(it).receipt).unwrap_or_default();
+        lines = arrears(first, lines);
+    }
     Ok(Done::Drafted(Box::new(Receipt {
         cell: shop.cell,
         tenant: record.tenant.clone(),
@@ -65,15 +72,32 @@ pub(super) async fn draft(task: &Account, shop: &Workshop) -> Result<Done, Setba
     })))
 }
 
+/// The earned lines that `first` has not paid, as far as it has left them unchecked.
+fn arrears(first: Receipt, mut all: Lines) -> Lines {
+    let owed = |WorkerReceipt { worker, lines: before }| {
+        let mut own = all.remove(&worker)?;
+        let mut take = |like: &ReceiptLine| {
+            let fits = |it: &ReceiptLine| {
+                (it.chunk, it.barrier) == (like.chunk, like.barrier) && it.credit.is_earned()
+            };
+            let same = own.iter().position(|it| it == like && fits(it));
+            same.or_else(|| own.iter().position(fits)).map(|at| own.remove(at))
+        };
+        before.iter().filter(|it| it.credit.is_earned()).for_each(|paid| _ = take(paid));
+        let unchecked = before.iter().filter(|it| it.credit == Credit::Unchecked);
+        Some((worker, Vec::from_iter(unchecked.filter_map(take))))
+    };
+    first.workers.into_iter().filter_map(owed).filter(|(_, own)| !own.is_empty()).collect()
+}
+
 pub(super) async fn sign(task: &Sign, shop: &Workshop) -> Result<Done, Setback> {
     let mut work = task.clone();
     if let (None, Some(last)) = (task.head.last, &task.last) {
         let last = last.salvage::<ReceiptRecord>(&shop.blobs).await?;
         work.head.last = last.map(|last| SignedReceipt::from(last).digest);
     }
-    let save = async |signed: SignedReceipt| {
-        let (run, digest, record) =
-            (signed.receipt.run, signed.digest, ReceiptRecord::from(signed));
+    let save = async |(run, signed): (Id, SignedReceipt)| {
+        let (digest, record) = (signed.digest, ReceiptRecord::from(signed));
         let receipt = Stored::save(&shop.blobs, keys::RECEIPTS, &record).await;
         receipt.map(|receipt| Issued { run, receipt, digest })
     };
@@ -83,16 +107,20 @@ pub(super) async fn sign(task: &Sign, shop: &Workshop) -> Result<Done, Setback> 
     Ok(Done::Signed(try_join_all(saves).await?))
 }
 
-fn chain(task: Sign, identity: &Identity) -> Vec<SignedReceipt> {
+fn chain(task: Sign, identity: &Identity) -> Vec<(Id, SignedReceipt)> {
     let mut previous = task.head.last;
     let sign = |(draft, number)| {
         let mut receipt = Receipt { number, previous, history: task.history, ..draft };
+        let run = receipt.run;
+        if task.seconds.contains(&run) {
+            receipt.run = Receipt::second_of(run);
+        }
         let convicts = receipt.workers.iter_mut().filter(|it| task.liars.contains(&it.worker));
         convicts.flat_map(|it| &mut it.lines).for_each(|line| line.credit = Credit::Forfeited);
         task.instruments.iter().for_each(|instruments| instruments.amend(&mut receipt));
         let signed = SignedReceipt::sign(identity, receipt);
         previous = Some(signed.digest);
-        signed
+        (run, signed)
     };
     task.drafts.into_iter().zip(task.head.count..).map(sign).collect()
 }

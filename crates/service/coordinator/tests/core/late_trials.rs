@@ -62,19 +62,20 @@ impl Service {
         self.set_shards(|_| b"damaged").await
     }
 
-    async fn damage_shard(&self, chunk: u32) {
+    pub async fn damage_shard(&self, chunk: u32) {
         let key = keys::key(Digest::of(&self.cut.shards[chunk as usize]));
         self.shop.blobs.put(&key, "damaged".into()).await.unwrap();
     }
 
-    /// Whether the receipt fails to forfeit worker 1, whom the mending of a key convicts so late.
+    /// Whether any receipt pays worker 1, whom the mending of a key convicts so late.
     async fn pays_a_late_convict(&mut self, delay: u64) -> bool {
         self.now += delay;
         self.run(SECOND, truth).await;
-        assert_eq!(self.faulty(), 0);
+        assert_eq!((self.faulty(), self.receipts()), (0, u64::from(delay >= DAY)));
         self.mend_shards().await;
         assert_eq!((self.faulty(), self.receipts()), (1, 1));
-        self.kinds_of_credit(0, 1).await != [Credit::Forfeited]
+        let due = if delay >= DAY { Credit::Unchecked } else { Credit::Forfeited };
+        self.kinds_of_credit(0, 1).await != [due]
     }
 
     pub async fn kinds_of_credit(&mut self, receipt: u64, worker: u8) -> Vec<Credit> {
@@ -121,7 +122,7 @@ impl Service {
         self.core.proving(|it| it.feed_head().count)
     }
 
-    async fn damage_blobs(&self, folder: &str) {
+    pub async fn damage_blobs(&self, folder: &str) {
         let blobs = self.shop.blobs.list(folder).await.unwrap();
         assert!(!blobs.is_empty());
         for blob in blobs {
@@ -204,14 +205,18 @@ async fn a_liar_is_convicted_however_late_its_key_is_mended() {
         for _ in 0..3 {
             service.now += DAY;
             service.run(SECOND, truth).await;
-            assert_eq!((service.faulty(), service.receipts()), (0, 0));
+            assert_eq!((service.faulty(), service.receipts()), (0, 1));
             if has_new_leader {
                 service.change_leader();
             }
             assert_eq!(service.core.keep().uploads.len(), 1);
         }
         service.mend_shards().await;
-        assert_eq!((service.faulty(), service.receipts()), (1, 1), "{is_junk} {has_new_leader}");
+        assert_eq!(service.faulty(), 1, "{is_junk} {has_new_leader}");
+        match is_junk {
+            true => assert_eq!(service.receipts(), 1),
+            false => service.assert_that_a_second_receipt_pays(1..4).await,
+        }
         assert!(service.keeps_nothing() && service.core.keep().uploads.is_empty());
     }
 }
@@ -348,29 +353,6 @@ async fn so_are_those_of_a_run_that_the_lie_failed_and_of_the_next_proof_of_its_
     }
 }
 
-/// Worker 0 answers the first barrier truly, and leaves. Another then lies in the damaged chunk.
-#[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn so_is_an_honest_signer_of_the_liars_own_chunk() {
-    let mut service = Service::start(0).await;
-    service.damage_shard(0).await;
-    service.join(0);
-    service.run(500 * MILLISECOND, only_wires).await;
-    service.dismiss_workers();
-    (1..5).for_each(|worker| service.join(worker));
-    service.run(2 * SECOND, |_, it| vec![it.place.chunk.max(1)]).await;
-    assert_eq!(service.core.overview().failed_attempts, 1);
-    service.core.ledger(|l| l.skip("tenant", 0)).unwrap();
-    service.run(SECOND, truth).await;
-    service.now += DAY;
-    service.run(SECOND, truth).await;
-    service.mend_shards().await;
-    assert_eq!((service.faulty(), service.receipts()), (1, 1));
-    let honest = service.kinds_of_credit(0, 0).await;
-    assert!(!honest.is_empty() && !honest.contains(&Credit::Forfeited));
-    assert!(honest.into_iter().all(Credit::is_earned), "known issue: its true answers are unpaid");
-}
-
 /// Each run has one worker, who lies in it. An honest job follows. Returns how many are convicted.
 async fn convicts_of_runs_with_damaged_keys(runs: u8) -> usize {
     let mut service = Service::start(0).await;
@@ -425,6 +407,19 @@ async fn so_are_those_of_any_number_since_their_circuit_is_paused() {
     service.run(5 * SECOND, truth).await;
     assert!(service.refusal("tenant", runs.into()).is_none() && service.keeps_nothing());
     assert_eq!((service.faulty(), service.receipts()), (runs.into(), runs.into()));
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn a_circuit_takes_jobs_however_many_of_its_trials_wait() {
+    let mut service = Service::start(0).await;
+    service.damage_shards().await;
+    for batch in 0..64 {
+        service.fail_with_a_lie(batch).await;
+        let next = u64::from(batch) + 1;
+        assert!(service.refusal("tenant", next).is_none(), "known issue: the circuit is paused");
+        service.submit(next).await;
+    }
 }
 
 impl Service {
@@ -738,7 +733,7 @@ async fn so_is_one_whose_signature_is_destroyed_in_both_stores() {
     assert!(convicts == 1, "known issue: no copy of the signature exists");
 }
 
-async fn with_a_lie_and_damaged_slices() -> Service {
+pub async fn with_a_lie_and_damaged_slices() -> Service {
     let mut service = Service::start(4).await;
     service.damage_blobs(keys::UPLOADS).await;
     service.run(2 * SECOND, first_lies).await;
@@ -828,7 +823,8 @@ async fn it_is_convicted_however_late_the_witness_is_sent_again() {
         service.submit(1).await;
         service.run(15 * SECOND, truth).await;
         assert!(service.is_proved() && service.keeps_nothing(), "{is_junk} {has_new_leader}");
-        assert_eq!((service.faulty(), service.receipts()), (1, 2), "{is_junk} {has_new_leader}");
+        let due = (1, 3 - u64::from(is_junk));
+        assert_eq!((service.faulty(), service.receipts()), due, "{is_junk} {has_new_leader}");
     }
 }
 
@@ -1145,7 +1141,7 @@ async fn honest_work_is_paid_once_the_key_for_its_sample_is_mended() {
     let mut service = before_the_opening(Service::start(4).await).await;
     service.damage_shards().await;
     service.cancel().await;
-    service.now += 7 * DAY;
+    service.now += DAY - 600 * SECOND;
     service.run(SECOND, truth).await;
     service.mend_shards().await;
     service.assert_that_all_are_paid().await;

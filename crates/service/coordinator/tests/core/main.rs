@@ -19,6 +19,7 @@ mod recovery;
 mod rig;
 mod rolls;
 mod second_liars;
+mod second_receipts;
 mod service;
 mod shown;
 mod slicing;

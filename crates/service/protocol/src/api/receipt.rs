@@ -105,6 +105,12 @@ impl Receipt {
         Self { cell, number, ..Self::default() }
     }
 
+    /// The `run` of a second receipt, which pays lines that the first left unchecked. Markets pay
+    /// each `run` once, so it has every bit inverted.
+    pub fn second_of(run: Id) -> Id {
+        Id(run.0.map(|byte| !byte))
+    }
+
     /// Whether it is a [`Self::stand_in`].
     pub fn is_stand_in(&self) -> bool {
         *self == Self::stand_in(self.cell, self.number)

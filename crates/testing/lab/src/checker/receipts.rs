@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use shardproof_protocol::api::{Credit, ErrorCode, JobState, NumberedReceipt, Receipt};
+use shardproof_protocol::api::{
+    Credit, ErrorCode, JobState, NumberedReceipt, Receipt, ReceiptLine,
+};
 use shardproof_protocol::{Address, Id};
 
 use super::history::{Answer, Ask};
@@ -48,7 +50,7 @@ pub fn check(view: &View, convicts: &BTreeSet<(Address, Id)>, report: &mut Repor
     let Some(feed) = view.receipts else { return };
 
     let (mut runs, mut of_batch) = (BTreeSet::new(), BTreeMap::<_, Vec<_>>::new());
-    let mut previous = None;
+    let (mut previous, mut whole) = (None, Vec::new());
     for entry in feed {
         let (number, signed, receipt) = (entry.number, &entry.receipt, &entry.receipt.receipt);
         let genuine = signed.verify() && signed.signer == feed[0].receipt.signer;
@@ -59,12 +61,21 @@ pub fn check(view: &View, convicts: &BTreeSet<(Address, Id)>, report: &mut Repor
         let chained = place == (number, previous.replace(signed.digest), history);
         hold!(report, Receipts, chained, "receipt {number} does not follow the one before it");
         hold!(report, Receipts, runs.insert(receipt.run), "receipt {number} is its run's second");
+        let first = Receipt::second_of(receipt.run);
+        if runs.contains(&first) {
+            let second = Receipt { run: first, ..receipt.clone() };
+            pays_fairly(view, convicts, number, &second, report);
+            let is_owed = add_second(&mut whole, second);
+            hold!(report, Receipts, is_owed, "receipt {number} pays a line that was not unchecked");
+            continue;
+        }
+        whole.push(entry.clone());
         pays_fairly(view, convicts, number, receipt, report);
         let name = Name { tenant: &receipt.tenant, batch: receipt.batch };
         of_batch.entry(name).or_default().push(receipt);
     }
-    forfeits_once_convicted(view, feed, report);
-    pays_nobody_for_garbage(view, feed, report);
+    forfeits_once_convicted(view, &whole, report);
+    pays_nobody_for_garbage(view, &whole, report);
     // Batches with one statement race, and all take the first proof. So it is a statement that
     // is proved exactly once.
     let (mut proofs, mut barred) = (BTreeMap::new(), BTreeSet::new());
@@ -94,6 +105,22 @@ pub fn check(view: &View, convicts: &BTreeSet<(Address, Id)>, report: &mut Repor
     for (name, proved) in proofs.into_values() {
         hold!(report, Receipts, proved == 1, "the statement of {name} has {proved} paid proofs");
     }
+}
+
+/// Gives the unchecked lines of its run's first receipt their new credits. Returns whether each had one.
+fn add_second(feed: &mut [NumberedReceipt], second: Receipt) -> bool {
+    let mut all = feed.iter_mut().map(|it| &mut it.receipt.receipt);
+    let Some(first) = all.find(|it| it.run == second.run) else { return false };
+    second.workers.iter().all(|earner| {
+        earner.lines.iter().all(|&line| {
+            let own = first.workers.iter_mut().filter(|it| it.worker == earner.worker);
+            let unchecked = ReceiptLine { credit: Credit::Unchecked, ..line };
+            own.flat_map(|it| &mut it.lines)
+                .find(|it| **it == unchecked)
+                .map(|it| *it = line)
+                .is_some()
+        })
+    })
 }
 
 /// A run that had not ended when a verdict was known has its receipt drawn up after that verdict.
