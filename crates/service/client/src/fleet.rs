@@ -1,8 +1,11 @@
 //! What operators and markets read.
 
 use bytes::Bytes;
+use reqwest::Method;
 use shardproof_circuit::Digest;
-use shardproof_protocol::api::{Capacity, Drain, Drained, Overview, Revocation, WorkerStatus};
+use shardproof_protocol::api::{
+    Capacity, CellStatus, Drain, Drained, ErrorCode, Overview, Revocation, WorkerStatus,
+};
 
 use crate::{Client, Error};
 
@@ -34,7 +37,28 @@ impl Client {
 
     /// The bundle that a verdict names, checked against that name.
     pub async fn evidence(&self, digest: Digest) -> Result<Bytes, Error> {
-        self.named_bytes(&self.of_cell(&format!("/v1/evidence/{digest}")), digest).await
+        let path = self.of_cell(&format!("/v1/evidence/{digest}"));
+        checked(self.transport.repeat(|| self.get_from_any_cell(&path)).await?, &path, digest)
+    }
+
+    /// One leader asks the others. If it cannot reach them, this client may.
+    async fn get_from_any_cell(&self, path: &str) -> Result<Bytes, Error> {
+        let refusal = match self.get_once(path).await {
+            Err(it) if it.code() == Some(ErrorCode::Unavailable) && self.cell.is_none() => it,
+            answer => return answer,
+        };
+        let cells = self.get_once("/v1/cells").await.unwrap_or_default();
+        for CellStatus { cell, .. } in serde_json::from_slice::<Vec<_>>(&cells).unwrap_or_default()
+        {
+            if let Ok(bytes) = self.get_once(&format!("{path}?cell={cell}")).await {
+                return Ok(bytes);
+            }
+        }
+        Err(refusal)
+    }
+
+    async fn get_once(&self, path: &str) -> Result<Bytes, Error> {
+        self.transport.once(Method::GET, path, |get| get).await
     }
 
     fn of_cell(&self, path: &str) -> String {
@@ -42,10 +66,13 @@ impl Client {
     }
 
     pub(crate) async fn named_bytes(&self, path: &str, digest: Digest) -> Result<Bytes, Error> {
-        let bytes = self.transport.get_bytes(path).await?;
-        if Digest::of(&bytes) != digest {
-            return Err(Error::Protocol(format!("{path} does not have the hash {digest}")));
-        }
-        Ok(bytes)
+        checked(self.transport.get_bytes(path).await?, path, digest)
     }
+}
+
+fn checked(bytes: Bytes, path: &str, digest: Digest) -> Result<Bytes, Error> {
+    if Digest::of(&bytes) != digest {
+        return Err(Error::Protocol(format!("{path} does not have the hash {digest}")));
+    }
+    Ok(bytes)
 }

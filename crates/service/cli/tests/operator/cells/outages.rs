@@ -67,7 +67,7 @@ impl Service {
         workers.iter().any(|it| it.state == WorkerState::Faulty)
     }
 
-    async fn convict_in(&self, cell: u32) {
+    pub(super) async fn convict_in(&self, cell: u32) {
         self.submit(cell, 0).await;
         let liar = Role::Rogue(["--behaviour", "garbage"].map(String::from).into());
         self.cluster.fleet.add(vec![liar]).unwrap();
@@ -94,6 +94,38 @@ async fn with_a_convict_of_a_lost_cell() -> Service {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_cell_keeps_the_bans_of_another_whose_notices_are_gone() {
     assert!(with_a_convict_of_a_lost_cell().await.has_a_ban_in(0).await);
+}
+
+/// The two cells' etcds are never within reach together.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue")]
+async fn a_cell_learns_a_ban_from_its_own_outage_though_the_other_is_then_away() {
+    let (service, stores, _scratch) = &apart(&[]).await;
+    let coordinators = &service.cluster.coordinators;
+    let leader = async |cell| &service.cluster.leader_of(cell).await.unwrap().api;
+    until("leadership to spread", async || leader(0).await != leader(1).await).await;
+    service.submit(1, 0).await;
+    service.cut_off_cell_0();
+    service.convict_in(1).await;
+    coordinators.iter().for_each(|it| it.process.kill());
+    stores.etcd.iter().for_each(|member| member.kill());
+    coordinators.iter().flat_map(|it| &it.to_etcd).for_each(|link| link.cut(Cut::Nothing));
+    coordinators[0].process.restart().unwrap();
+    service.cluster.fleet.add(vec![Role::Worker]).unwrap();
+    until("cell 0 to admit workers", async || service.has_a_worker_in(0).await).await;
+    assert!(service.has_a_ban_in(0).await, "known issue: cell 0 would admit the convict");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue")]
+async fn a_new_tenant_is_served_while_cell_0_is_away() {
+    let (service, _stores, _scratch) = &apart(&[]).await;
+    service.cut_off_cell_0();
+    service.operator.in_cell(1).workers().await.unwrap();
+    let config = service.cluster.tenant(TENANTS[2]).unwrap();
+    let newcomer =
+        Client::new(ClientConfig { patience: Duration::from_secs(5), ..config }).unwrap();
+    assert!(newcomer.cells().await.is_ok(), "known issue: only cell 0 gives a tenant its home");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -9,12 +9,28 @@ use shardproof_store::StoreConfig;
 use super::{Service, TENANTS};
 use crate::rig::{get, until};
 
+async fn with_cuttable_coordinators(workers: usize) -> Service {
+    Service::start_with(2, workers, |plan| (plan.coordinators, plan.cuttable_api) = (2, true)).await
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_market_reads_every_cell_while_coordinators_cannot_reach_each_other() {
-    let service =
-        Service::start_with(2, 2, |plan| (plan.coordinators, plan.cuttable_api) = (2, true)).await;
-    let Service { cluster, operator, tenants, .. } = &service;
+    let service = with_cuttable_coordinators(2).await;
     tokio::join!(service.prove(0), service.prove(1));
+    assert_eq!(in_a_partition(&service, service.operator.receipts(0)).await.unwrap().len(), 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn and_fetches_evidence_without_knowing_its_cell() {
+    let service = with_cuttable_coordinators(0).await;
+    service.convict_in(1).await;
+    let evidence = service.operator.verdicts(0).await.unwrap()[0].evidence;
+    in_a_partition(&service, service.operator.evidence(evidence)).await.unwrap();
+}
+
+/// Makes the call once each cell has its own leader, and those cannot reach each other.
+async fn in_a_partition<T>(service: &Service, call: impl Future<Output = T>) -> T {
+    let Service { cluster, tenants, .. } = service;
     let leader = async |cell| &cluster.leader_of(cell).await.unwrap().api;
     until("leadership to spread", async || leader(0).await != leader(1).await).await;
     cluster.coordinators.iter().for_each(|it| it.from_standbys.as_ref().unwrap().cut(Cut::Both));
@@ -29,8 +45,8 @@ async fn a_market_reads_every_cell_while_coordinators_cannot_reach_each_other() 
         }
     };
     tokio::select! {
-        receipts = operator.receipts(0) => assert_eq!(receipts.unwrap().len(), 2),
-        () = keep_calling => {}
+        answer = call => answer,
+        never = keep_calling => never,
     }
 }
 
