@@ -13,7 +13,7 @@
 
 **What a test of these fixes found.** A cell posted only its own convicts, so a third cell never learnt the bans of one that was away. It now posts all that it knows. And revocations from before the upgrade never reached the disk of a lone coordinator. Each term now copies those of its stores.
 
-**Not done.** A cell could admit no worker while it cannot read another's bans. Then one cell's outage would stop them all, and a worker that is already there may be the convict. So a verdict that no other cell has read before its store went away bans nobody elsewhere until that store is back. Its worker's answers are checked there like anybody's.
+**Not done.** A cell could admit no worker while it cannot read another's bans. Then one cell's outage would stop them all, and a worker that is already there may be the convict. So a verdict that no other cell has read before its store went away bans nobody elsewhere until that store is back. Its worker's answers are checked there like anybody's. `a_cell_learns_a_ban_from_its_own_outage_though_the_other_is_then_away` is expected to fail.
 
 Bans are not kept on the coordinators' disks. After a restore they would mark workers as faulty with no verdict or evidence to show.
 

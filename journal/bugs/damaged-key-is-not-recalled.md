@@ -24,6 +24,6 @@
 
 **Two gaps in our first version,** both found by an independent test of it. A new leader had no holders yet, so it failed the job at once. It now gives an earlier leader's workers 10 s to return. And an audit reported only one of the keys that it missed, so it was repeated for each. It now has all of them recalled.
 
-**Still open.** If no holder hands the key back for a day, the honest signers of a suspect's chunk stay `unchecked`. To pay them later takes a second receipt for the run, which deployed markets would drop.
+If no holder hands the key back for a day, the honest signers of a suspect's chunk wait for [a second receipt](unchecked-work-is-never-paid.md).
 
 **Tests.** The first seven in the coordinator's `recalls.rs`.

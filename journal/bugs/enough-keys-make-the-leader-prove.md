@@ -31,6 +31,6 @@ That try steered placement, which the backstop overrides and which that seed's l
 | Close the roll at the first failure | Most failures are one liar's, and new machines could then not help the rerun. |
 | Never open the roll | One worker that sits on it would hold the job until its deadline. |
 
-**Cost.** A job can take more than `B + 2` attempts: one for each colluder that was connected and gets more chunks than blame replays. A worker that joins during a twice spoiled job may get none of it. The default of `--max-attempts` rose from 40 to 128. Each conviction still costs the leader its replay, of at most eight chunks, and each blame may test every chunk without an MSM. Over many keys that can add up to more than a proof. No record changed, so a new leader begins a new roll.
+**Cost.** A job can take more than `B + 2` attempts: one for each colluder that was connected and gets more chunks than blame replays. A worker that joins during a twice spoiled job may get none of it. The default of `--max-attempts` rose from 40 to 128, and [later went](rests-grow-with-the-liars.md). Each conviction still costs the leader its replay, of at most eight chunks, and each blame may test every chunk without an MSM. Over many keys that can add up to more than a proof. No record changed, so a new leader begins a new roll.
 
 **Tests.** `no_number_of_keys_makes_the_coordinator_compute_a_whole_proof` in `accountable`'s `blame.rs`, and the coordinator's `rolls.rs`. The checker no longer requires `B + 2`. It still requires a convict for each failed attempt, and an end.

@@ -23,4 +23,4 @@ A page of verdicts no longer waits for a run that lacks a key. That wait had kep
 **Tests,** in the coordinator's `late_trials.rs`: `later_verdicts_are_archived_though_a_key_is_not_mended`, `its_honest_workers_are_paid_after_a_day_though_the_key_is_not_mended`, and the test after each.
 `a_late_convict_earns_nothing_in_a_run_that_was_proved` required the receipt to wait for a week, which was this bug. It now mends the key within the day, and the second test above covers a later repair.
 
-**Cost.** If the key is mended after more than a day, an honest worker who signed in the damaged chunk loses that run's pay.
+**Cost.** If the key is mended after more than a day, an honest worker who signed in the damaged chunk lost that run's pay, until [a second receipt](unchecked-work-is-never-paid.md) paid it.
