@@ -39,8 +39,9 @@ struct Start {
 /// Follow jobs as they change
 ///
 /// Each event is named `job`, and its data is a JobStatus. Batches are reported as published or
-/// skipped once each, and in order. The stream ends when the leader changes: reconnect with
-/// `Last-Event-ID`, which is refused as `forked` if the service has been restored since.
+/// skipped once each, and in order. The stream ends when the leader changes, or before a batch that
+/// cannot be read, with a comment that says why. Reconnect with `Last-Event-ID`. That is refused if
+/// the batch still cannot be read, and as `forked` if the service has been restored since.
 #[utoipa::path(get, path = "/v1/events", tag = "jobs", params(Start, Whose),
     responses((status = OK, body = String, content_type = "text/event-stream",
         description = "Server-sent events")))]
@@ -51,23 +52,34 @@ async fn follow_jobs(
     headers: HeaderMap,
 ) -> Answer<impl IntoResponse> {
     let leader = api.node.leader()?;
-    let mut changes = leader.changes(&tenant).await?;
-    changes.mark_changed();
+    let changes = leader.changes(&tenant).await?;
     let history = leader.history().await?;
     let suffix = if history == leader.deployment { String::new() } else { format!("@{history}") };
     let last = headers.get("last-event-id").and_then(|id| id.to_str().ok());
     let resumed = last.filter(|id| !id.is_empty()).map(|id| resume(id, &suffix)).transpose()?;
     let from = resumed.or(from).unwrap_or(leader.jobs(&tenant, None, 1).await?.next_batch);
-    let follower = Follower { leader, tenant, changes, from, suffix, reported: BTreeMap::new() };
+    let allowance = api.intake.allowances.of(&tenant);
+    let (reported, goes_on) = (BTreeMap::new(), Ok(()));
+    let mut follower = Follower { leader, tenant, changes, from, suffix, reported, goes_on };
     // An id with no data is no event, but a follower that hears nothing else resumes from it.
     let start = stream::iter([Ok(follower.place())]);
-    let allowance = api.intake.allowances.of(&follower.tenant);
-    let events = stream::unfold((follower, allowance), |(mut follower, allowance)| async {
-        follower.changes.changed().await.ok()?;
-        let events = unread(&allowance, follower.news().await.ok()?).ok()?;
-        Some((stream::iter(events), (follower, allowance)))
+    // This is read before the answer begins, while a failure can still be its status.
+    let first = stream::iter(unread(&allowance, follower.news().await?)?);
+    let later = stream::try_unfold((follower, allowance), |(mut follower, allowance)| async {
+        follower.changed().await?;
+        let events = unread(&allowance, follower.news().await?)?;
+        Ok(Some((events, (follower, allowance))))
     });
-    Ok(Sse::new(start.chain(events.flatten())).keep_alive(KeepAlive::default()))
+    let later = later.flat_map(|events| match events {
+        Ok(events) => stream::iter(events).left_stream(),
+        Err(error) => stream::iter([last_words(&error)]).right_stream(),
+    });
+    Ok(Sse::new(start.chain(first).chain(later)).keep_alive(KeepAlive::default()))
+}
+
+/// A comment, since a follower may take the data of any event for a job.
+fn last_words(error: &ApiError) -> Result<Event, axum::Error> {
+    Ok(Event::default().comment(serde_json::to_string(error).map_err(axum::Error::new)?))
 }
 
 /// Many events count against their tenant until the last is sent. If there is no room the stream
@@ -104,6 +116,8 @@ struct Follower {
     suffix: String,
     /// The state and run of each later batch, as last reported.
     reported: BTreeMap<u64, (JobState, u32)>,
+    /// An error if the last read stopped short.
+    goes_on: Result<(), ApiError>,
 }
 
 impl Follower {
@@ -111,9 +125,19 @@ impl Follower {
         Event::default().id(format!("{}{}", self.from, self.suffix))
     }
 
+    async fn changed(&mut self) -> Result<(), ApiError> {
+        self.goes_on.clone()?;
+        let ended = |_| ApiError::new(ErrorCode::NotLeader, "this coordinator has stopped leading");
+        self.changes.changed().await.map_err(ended)
+    }
+
     async fn news(&mut self) -> Result<Vec<(Event, JobStatus)>, ApiError> {
-        let JobList { next_batch, jobs } =
-            self.leader.jobs(&self.tenant, Some(self.from), MAX_JOBS).await?;
+        let (JobList { next_batch, jobs }, is_whole) =
+            self.leader.marked_jobs(&self.tenant, Some(self.from), MAX_JOBS).await?;
+        if jobs.is_empty() {
+            return is_whole.map(|()| Vec::new());
+        }
+        self.goes_on = is_whole;
         if jobs.len() == MAX_JOBS && self.from < next_batch {
             self.changes.mark_changed();
         }

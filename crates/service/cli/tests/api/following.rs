@@ -38,6 +38,31 @@ async fn a_follower_is_told_its_place_at_once_and_which_history_that_is_in() {
 }
 
 #[tokio::test]
+async fn events_go_up_to_a_batch_that_cannot_be_read_and_then_say_why_they_stop() {
+    let service = Service::start(Shape { workers: 0, flags: "--recent-batches 1", ..SMALL }).await;
+    for batch in 0..4 {
+        service.alice.skip(batch).await.unwrap();
+    }
+    service.await_archived("alice", 1).await;
+    let record = format!("job/alice/{:020}", 1);
+    for copy in ["", "copy/"] {
+        fs::write(service.blob(&format!("archive/{copy}{record}")), "damaged").unwrap();
+    }
+    let note = service.blob(&format!("given-up/archive/{record}/note"));
+    for (status, why) in [(503, "unavailable"), (409, "Go on from batch 2")] {
+        let heard = events(&service, Some("0")).await.text().await.unwrap();
+        let (reported, comment) = heard.rsplit_once("\n: ").expect(&heard);
+        assert_eq!(reported.matches("event: job").count(), 1, "{heard}");
+        assert!(reported.contains("id: 1\n") && comment.contains(why), "{heard}");
+        let resumed = events(&service, Some("1")).await;
+        assert_eq!(resumed.status(), status);
+        assert!(resumed.text().await.unwrap().contains(why));
+        fs::create_dir_all(note.parent().unwrap()).and_then(|()| fs::write(&note, "")).unwrap();
+    }
+    assert_eq!(events(&service, Some("2")).await.status(), 200);
+}
+
+#[tokio::test]
 async fn an_export_over_http_1_0_says_how_long_it_is() {
     let service = Service::start(SMALL).await;
     service.submit(0, 0).await.unwrap();

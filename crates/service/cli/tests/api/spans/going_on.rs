@@ -9,7 +9,7 @@ use super::SHAPE;
 use crate::service::{Service, Shape, code, eventually};
 
 impl Service {
-    async fn await_archived(&self, tenant: &str, number: u64) {
+    pub async fn await_archived(&self, tenant: &str, number: u64) {
         let is_archived = async || {
             let stopped = self.stop().await;
             let record = format!("job/{tenant}/{number:020}");
