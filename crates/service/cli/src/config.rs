@@ -3,10 +3,13 @@
 use std::ffi::OsString;
 
 use anyhow::{Context, Result, bail};
+use clap::Command;
 use toml::Value;
 
-/// Appends the file's options, except those that the command line has.
-pub fn expand(mut args: Vec<OsString>) -> Result<Vec<OsString>> {
+use crate::precedence::settled_options;
+
+/// Appends the file's options, except those that the command line has or rules out.
+pub fn expand(command: &Command, mut args: Vec<OsString>) -> Result<Vec<OsString>> {
     let words: Vec<_> = args.iter().map(|arg| arg.to_string_lossy().into_owned()).collect();
     let joined = words.iter().find_map(|word| word.strip_prefix("--config="));
     let apart = words.iter().skip_while(|word| *word != "--config").nth(1).map(String::as_str);
@@ -14,9 +17,10 @@ pub fn expand(mut args: Vec<OsString>) -> Result<Vec<OsString>> {
     let bytes = std::fs::read(path).with_context(|| format!("cannot read {path}"))?;
     let text = encoding_rs::UTF_8.decode(&bytes).0;
     let table: toml::Table = text.parse().with_context(|| format!("{path} is not TOML"))?;
+    let settled = settled_options(command, &args);
     for (name, value) in table {
         let flag = format!("--{}", name.replace('_', "-"));
-        if words.iter().any(|word| word.split('=').next() == Some(&flag)) {
+        if settled.contains(&flag) {
             continue;
         }
         match value {

@@ -69,8 +69,8 @@ pub fn main<C: Subcommand>(
     if let Some(status) = shardproof_calculator::serve_as_child() {
         return status;
     }
-    let outcome = config::expand(std::env::args_os().collect()).and_then(|args| {
-        let command = Cli::<C>::command().name(name).about(about);
+    let command = Cli::<C>::command().name(name).about(about);
+    let outcome = config::expand(&command, std::env::args_os().collect()).and_then(|args| {
         let command = precedence::without_overruled_variables(command, &args);
         let matches = command.try_get_matches_from(args);
         let cli = matches.and_then(|matches| Cli::from_arg_matches(&matches)).or_else(bad_usage)?;

@@ -59,6 +59,30 @@ fn a_list_in_a_file_of_options_is_the_option_repeated() {
 }
 
 #[test]
+fn an_option_overrides_the_keys_of_a_file_that_it_excludes() {
+    let folder = prepared();
+    let with = |options: &str, status, words: &str| {
+        fs::write(folder.path("options"), options).unwrap();
+        shell(&folder, status, &format!("$0 {words} --config options"))
+    };
+    let prove = "prove --witness 0.wtns --proof proof --public public";
+    with("input = 'absent.json'\nkeys = 'keys'", 0, prove);
+    // A group of choices, under a command's own command.
+    folder.run(0, "configure --hosts localhost --tenants old --out config");
+    with("market = true", 0, "token add --tenant new --tenants config/tenants.toml");
+    assert!(folder.run(0, "token list --tenants config/tenants.toml")["tenants"]["new"].is_array());
+    // Another name of the same option.
+    with("witness = 'absent.wtns'", 0, "inspect --circuit circuit --input 0.wtns");
+
+    for (options, words) in [
+        ("ptau = 'absent'\ninsecure_seed = 1", "setup --gates 2 --out new"),
+        ("rehearsal = true", "restore --dir absent --replace"),
+    ] {
+        assert!(with(options, 2, words).contains("cannot be used with"), "{words}");
+    }
+}
+
+#[test]
 fn a_witness_whose_values_come_first_is_not_blamed_on_its_field() {
     let folder = prepared();
     let file = fs::read(folder.path("0.wtns")).unwrap();
