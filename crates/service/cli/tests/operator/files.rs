@@ -1,5 +1,8 @@
 //! No command replaces or half writes a secret or a setup, or acts on another service than it was given.
 
+#[path = "../common/preload.rs"]
+mod preload;
+
 use std::collections::BTreeMap;
 use std::fs;
 use std::io::Write;
@@ -46,6 +49,60 @@ fn configure_leaves_nothing_if_it_fails_and_replaces_no_file() {
         assert_eq!(contents(&folder.path("config")), before);
         fs::remove_file(folder.path("config").join(name)).unwrap();
     }
+}
+
+/// Kills its process before the rename that `$RENAMES` counts to.
+const KILLER: &str = r#"
+#include <fcntl.h>
+#include <signal.h>
+#include <stdio.h>
+#include <stdlib.h>
+int rename(const char *from, const char *to) {
+    static int count;
+    if (++count == atoi(getenv("RENAMES"))) raise(SIGKILL);
+    return renameat(AT_FDCWD, from, AT_FDCWD, to);
+}
+"#;
+
+/// Whether the command got as far as that rename.
+fn is_killed_at(folder: &Folder, killer: &str, renames: usize, words: &str) -> bool {
+    let mut command = Command::new(BINARY);
+    command.env("LD_PRELOAD", killer).env("RENAMES", renames.to_string());
+    command
+        .args(words.split(' '))
+        .current_dir(folder.path(""))
+        .output()
+        .unwrap()
+        .status
+        .code()
+        .is_none()
+}
+
+#[tokio::test]
+async fn configure_and_up_start_afresh_where_a_killed_one_left_some_secrets() {
+    let (folder, configure) =
+        (Folder::new(), "configure --hosts localhost --out up/config --tenants");
+    let (killer, config) = (preload::library(&folder, KILLER), folder.path("up/config"));
+    let is_killed = |at| is_killed_at(&folder, &killer, at, &format!("{configure} earlier"));
+    let mut last = 0;
+    for at in (1..).take_while(|&at| is_killed(at)) {
+        folder.run(0, &format!("{configure} later"));
+        assert_eq!(contents(&config).len(), 7);
+        let listed = folder.run(0, "token list --tenants up/config/tenants.hashed.toml");
+        assert!(listed["tenants"]["later"].is_array() && listed["tenants"]["earlier"].is_null());
+        fs::remove_dir_all(&config).unwrap();
+        last = at;
+    }
+
+    fs::remove_dir_all(&config).unwrap();
+    assert!(is_killed(last) && config.join("ca.key").exists());
+    fs::write(config.join("ca.key"), "another cluster's").unwrap();
+    folder.run(2, &format!("{configure} later"));
+    assert_eq!(fs::read_to_string(config.join("ca.key")).unwrap(), "another cluster's");
+
+    fs::remove_dir_all(&config).unwrap();
+    assert!(is_killed(last));
+    until_it_is_up(&folder, &up(&folder, "--gates 2^4").start().unwrap()).await;
 }
 
 #[test]
