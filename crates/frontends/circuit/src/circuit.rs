@@ -8,8 +8,8 @@ use shardproof_kernels::{checkpoint, map_file};
 use shardproof_relation::Relation;
 
 use crate::{
-    BlockFile, BlockWriter, CircuitWriter, Digest, Error, Format, Gate, KeptConstraints, Result,
-    Rows, Width,
+    BlockFile, BlockWriter, CircuitWriter, Digest, Error, Format, Gate, KeptConstraints,
+    PinnedFile, Result, Rows, Width,
     circom::{Conversion, R1CS_MAGIC, R1csChoice, R1csLayout, conversion_bytes},
     error::{ensure, malformed},
     row_block::{BLOCK_ROWS, RowBlock},
@@ -67,6 +67,15 @@ impl Circuit {
             return how.into().run(map_file(&file)?.as_ref());
         }
         Self::from_blocks(BlockFile::from_file(file, FORMAT)?)
+    }
+
+    /// The same, for a disk that may give wrong bytes. No circuit comes of those.
+    pub fn open_pinned<'a>(file: &PinnedFile, how: impl Into<Conversion<'a>>) -> Result<Self> {
+        let pinned = file.map()?;
+        if pinned.file().starts_with(R1CS_MAGIC.as_bytes()) {
+            return how.into().run_pinned(&pinned);
+        }
+        Self::from_blocks(BlockFile::from_file(file.unchecked().try_clone()?, FORMAT)?)
     }
 
     /// Refuses a file that does not start as either kind does. It reads only that start.

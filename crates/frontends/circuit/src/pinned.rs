@@ -1,22 +1,23 @@
 //! A mapped file that another program may write to at any time, and may then put back as it was.
+//! A disk that gives wrong bytes now and then is no different.
 //!
 //! Each read is from a private copy of a small block, which is first compared with its fingerprint.
 //! The writer is the file's owner and no adversary, so 32 bits are enough.
 
 use std::hash::{BuildHasher, Hasher};
 use std::hint::black_box;
-use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::Bytes;
 
 /// A longer block makes scattered reads dearer, and a shorter one takes more memory.
-const BLOCK_BYTES: usize = 128;
+pub(crate) const BLOCK_BYTES: usize = 128;
+pub(crate) const FINGERPRINT_BYTES: usize = 4;
 
 /// What a file must hold. They take a 32nd of its length.
 #[derive(Clone, Default)]
-pub struct Fingerprints(Vec<u32>);
+pub struct Fingerprints(Vec<[u8; FINGERPRINT_BYTES]>);
 
 impl Fingerprints {
     /// Those of one piece of a file.
@@ -38,11 +39,17 @@ impl Fingerprints {
     }
 }
 
+impl AsRef<[u8]> for Fingerprints {
+    fn as_ref(&self) -> &[u8] {
+        self.0.as_flattened()
+    }
+}
+
 #[inline]
-fn fingerprint(block: &[u8; BLOCK_BYTES]) -> u32 {
+fn fingerprint(block: &[u8; BLOCK_BYTES]) -> [u8; FINGERPRINT_BYTES] {
     let mut hasher = foldhash::quality::FixedState::default().build_hasher();
     block.as_chunks().0.iter().for_each(|&part| hasher.write_u128(u128::from_le_bytes(part)));
-    hasher.finish() as u32
+    (hasher.finish() as u32).to_ne_bytes()
 }
 
 fn padded(end: &[u8]) -> [u8; BLOCK_BYTES] {
@@ -53,8 +60,8 @@ fn padded(end: &[u8]) -> [u8; BLOCK_BYTES] {
 
 pub(crate) struct Pinned {
     file: Bytes,
-    fingerprints: Arc<Fingerprints>,
-    has_changed: AtomicBool,
+    fingerprints: Bytes,
+    has_changed: Arc<AtomicBool>,
 }
 
 /// The block that was compared last, since neighbours are often read together.
@@ -76,34 +83,64 @@ impl Blocks {
 
 impl Pinned {
     pub fn new(file: Bytes, fingerprints: Arc<Fingerprints>) -> Self {
-        Self { file, fingerprints, has_changed: false.into() }
+        struct Shared(Arc<Fingerprints>);
+        impl AsRef<[u8]> for Shared {
+            fn as_ref(&self) -> &[u8] {
+                (*self.0).as_ref()
+            }
+        }
+        Self::reporting_to(Arc::default(), file, Bytes::from_owner(Shared(fingerprints)))
+    }
+
+    pub fn reporting_to(has_changed: Arc<AtomicBool>, file: Bytes, fingerprints: Bytes) -> Self {
+        Self { file, fingerprints, has_changed }
+    }
+
+    /// Its bytes, unchecked. Each read below takes a part of these.
+    pub fn file(&self) -> &Bytes {
+        &self.file
+    }
+
+    #[inline(always)]
+    fn offset_of(&self, part: &[u8]) -> usize {
+        part.as_ptr().addr() - self.file.as_ptr().addr()
+    }
+
+    #[inline(always)]
+    fn fingerprints(&self) -> &[[u8; FINGERPRINT_BYTES]] {
+        self.fingerprints.as_chunks().0
     }
 
     pub fn has_changed(&self) -> bool {
         self.has_changed.load(Relaxed)
     }
 
-    /// Starts loading the fingerprint for this byte.
+    /// Starts loading the fingerprint for this byte of a part.
     #[inline(always)]
-    pub fn prefetch(&self, at: usize) {
-        shardproof_kernels::prefetch(&self.fingerprints.0, at / BLOCK_BYTES);
+    pub fn prefetch(&self, part: &[u8], at: usize) {
+        shardproof_kernels::prefetch(
+            self.fingerprints(),
+            (self.offset_of(part) + at) / BLOCK_BYTES,
+        );
     }
 
-    /// The bytes from `at` on, which must be in the file, unless they have changed.
+    /// A copy of a part that is no longer than a block, unless it has changed.
     #[inline]
-    pub fn word(&self, at: usize, last: &mut Block) -> Option<[u8; 32]> {
+    pub fn word<const N: usize>(&self, part: &[u8; N], last: &mut Block) -> Option<[u8; N]> {
+        let at = self.offset_of(part);
         let (number, offset) = (at / BLOCK_BYTES, at % BLOCK_BYTES);
         let block = self.block(number, last)?;
         if let Some(word) = block[offset..].first_chunk() {
             return Some(*word);
         }
-        let ends = [*block.last_chunk::<32>()?, *self.block(number + 1, last)?.first_chunk()?];
-        ends.as_flattened()[offset % 32..].first_chunk().copied()
+        let ends = [*block.last_chunk::<N>()?, *self.block(number + 1, last)?.first_chunk()?];
+        ends.as_flattened()[offset + N - BLOCK_BYTES..].first_chunk().copied()
     }
 
     /// The same for up to 1 KiB.
     #[inline]
-    pub fn copy<'a>(&self, bytes: Range<usize>, Blocks(room): &'a mut Blocks) -> Option<&'a [u8]> {
+    pub fn copy<'a>(&self, part: &[u8], Blocks(room): &'a mut Blocks) -> Option<&'a [u8]> {
+        let bytes = self.offset_of(part)..self.offset_of(part) + part.len();
         let numbers = bytes.start / BLOCK_BYTES..bytes.end.div_ceil(BLOCK_BYTES);
         for (copy, number) in room[..numbers.len()].iter_mut().zip(numbers) {
             self.copy_block(number, copy)?;
@@ -119,7 +156,7 @@ impl Pinned {
             None => *copy = padded(mapped),
         }
         // The compiler takes the mapping to be constant, and might read it in place of the copy.
-        let is_same = self.fingerprints.0.get(number) == Some(&fingerprint(black_box(copy)));
+        let is_same = self.fingerprints().get(number) == Some(&fingerprint(black_box(copy)));
         if !is_same {
             self.has_changed.store(true, Relaxed);
         }

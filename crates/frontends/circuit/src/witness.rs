@@ -13,7 +13,7 @@ use bytes::Bytes;
 use shardproof_kernels::{map_file, prefetch};
 
 use crate::{
-    Error, Result,
+    Error, PinnedFile, Result,
     circom::{Cursor, field_header, number_from_bytes, scalar_from_bytes, scalar_to_bytes},
     error::{ensure, malformed},
     held_as,
@@ -57,16 +57,16 @@ impl Witness {
         self.pinned.as_ref().is_some_and(|pinned| pinned.has_changed())
     }
 
-    /// Like [`Self::open`], for some of several files of so many `bytes` that were laid end to end.
-    /// They share one mapping.
-    pub fn open_parts(
-        path: impl AsRef<Path>,
-        bytes: usize,
-        parts: Range<usize>,
-    ) -> Result<Vec<Self>> {
-        let (all, end) = (Bytes::from_owner(map_file(&File::open(path)?)?), parts.end * bytes);
-        ensure!(end <= all.len(), "the file ends before byte {end}");
-        parts.map(|part| Self::from_bytes(all.slice(part * bytes..(part + 1) * bytes))).collect()
+    /// Like [`Self::open_pinned`], for some of several files of so many `bytes` that were laid end to
+    /// end. They share one mapping.
+    pub fn open_parts(file: &PinnedFile, bytes: usize, parts: Range<usize>) -> Result<Vec<Self>> {
+        let (pinned, end) = (Arc::new(file.map()?), parts.end * bytes);
+        ensure!(end <= pinned.file().len(), "the file ends before byte {end}");
+        let open = |part| {
+            let unpinned = Self::from_bytes(pinned.file().slice(part * bytes..(part + 1) * bytes))?;
+            Ok(Self { pinned: Some(pinned.clone()), ..unpinned })
+        };
+        parts.map(open).collect()
     }
 
     /// The length of a .wtns file that has so many values.
@@ -165,10 +165,9 @@ impl Witness {
         let mut last = Block::NONE;
         move |address| {
             let word = self.words().get(address as usize).ok_or_else(|| missing(address))?;
-            let at = Self::file_bytes(address) as usize;
             let value = match &self.pinned {
                 Some(pinned) => {
-                    decode(&pinned.word(at, &mut last).ok_or_else(|| changed(address))?)
+                    decode(&pinned.word(word, &mut last).ok_or_else(|| changed(address))?)
                 }
                 None => decode(word),
             };
@@ -182,7 +181,7 @@ impl Witness {
         // A cache line holds two, and whole blocks are compared.
         let lines = (addresses.start.saturating_sub(2)..addresses.end + 2).step_by(2);
         lines.for_each(|address| prefetch(self.words(), address));
-        self.pinned.iter().for_each(|it| it.prefetch(32 * addresses.end));
+        self.pinned.iter().for_each(|it| it.prefetch(&self.values, 32 * addresses.end));
     }
 
     /// Appends up to 32 values as they are [held](held_as). It is quicker than a reader.
@@ -196,8 +195,7 @@ impl Witness {
         let mut words = words.ok_or_else(|| missing(start.max(self.available())))?;
         let mut blocks = Blocks::EMPTY;
         if let Some(pinned) = &self.pinned {
-            let at = Self::file_bytes(start) as usize;
-            let copy = pinned.copy(at..at + size_of_val(words), &mut blocks);
+            let copy = pinned.copy(words.as_flattened(), &mut blocks);
             words = copy.ok_or_else(|| changed(start))?.as_chunks().0;
         }
         for (word, address) in words.iter().zip(addresses) {

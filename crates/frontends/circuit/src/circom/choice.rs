@@ -14,7 +14,7 @@ use super::{
     quintic,
     r1cs::{Located, R1cs},
 };
-use crate::{Circuit, MAX_GATES, Result};
+use crate::{Circuit, MAX_GATES, Result, pinned::Pinned};
 
 /// So few rows are proved in a quarter of a second, and no saving on that is worth more gas.
 const FEW_ROWS: u64 = 1 << 15;
@@ -78,7 +78,14 @@ impl Conversion<'_> {
     pub const PRICED_THREADS: usize = 8;
 
     pub(crate) fn run(self, bytes: &[u8]) -> Result<Circuit> {
-        let r1cs = &R1cs::parse(bytes)?;
+        self.convert(&R1cs::parse(bytes)?)
+    }
+
+    pub(crate) fn run_pinned(self, pinned: &Pinned) -> Result<Circuit> {
+        self.convert(&R1cs::parse_with(pinned.file(), Some(pinned))?)
+    }
+
+    fn convert(self, r1cs: &R1cs) -> Result<Circuit> {
         let order = &for_locality(r1cs)?;
         let (layouts, quintic) = match &self.choice {
             R1csChoice::Given(R1csLayout::Quintic) => {

@@ -7,6 +7,7 @@ use super::{Cursor, scalar_from_bytes};
 use crate::{
     Result,
     error::{ensure, malformed},
+    pinned::{Block, Pinned},
 };
 
 pub const MAGIC: &str = "r1cs";
@@ -63,6 +64,28 @@ pub struct R1cs<'a> {
     pub public: u32,
     pub constraints: u32,
     section: &'a [u8],
+    pinned: Option<&'a Pinned>,
+}
+
+/// Reads what decides the circuit, against the file's fingerprints if it has any.
+struct Checked<'a>(Option<(&'a Pinned, Block)>);
+
+impl<'a> Checked<'a> {
+    fn by(pinned: Option<&'a Pinned>) -> Self {
+        Self(pinned.map(|it| (it, Block::NONE)))
+    }
+
+    #[inline]
+    fn array<const N: usize>(&mut self, unread: &mut Cursor) -> Result<[u8; N]> {
+        let part = unread.array()?;
+        let Some((pinned, last)) = &mut self.0 else { return Ok(*part) };
+        pinned.word(part, last).ok_or_else(|| malformed!("the file has changed"))
+    }
+
+    #[inline]
+    fn u32(&mut self, unread: &mut Cursor) -> Result<u32> {
+        self.array(unread).map(u32::from_le_bytes)
+    }
 }
 
 /// Where a constraint is in the file.
@@ -75,6 +98,10 @@ pub struct Located {
 
 impl<'a> R1cs<'a> {
     pub fn parse(bytes: &'a [u8]) -> Result<Self> {
+        Self::parse_with(bytes, None)
+    }
+
+    pub fn parse_with(bytes: &'a [u8], pinned: Option<&'a Pinned>) -> Result<Self> {
         let mut file = Cursor(bytes);
         let (mut header, mut constraints, mut labels) = (None, None, None);
         for _ in 0..file.preamble(MAGIC, 1)? {
@@ -99,9 +126,11 @@ impl<'a> R1cs<'a> {
         };
 
         header.field_header()?;
-        let wires = header.u32()?;
-        let public = u64::from(header.u32()?) + u64::from(header.u32()?);
-        let (_private_inputs, _labels, constraints) = (header.u32()?, header.u64()?, header.u32()?);
+        let mut checked = Checked::by(pinned);
+        let wires = checked.u32(&mut header)?;
+        let public = u64::from(checked.u32(&mut header)?) + u64::from(checked.u32(&mut header)?);
+        let (_private_inputs, _labels) = (header.u32()?, header.u64()?);
+        let constraints = checked.u32(&mut header)?;
         ensure!(header.0.is_empty(), "the R1CS's header is too long");
         ensure!(public < wires.into(), "the R1CS claims {public} public values in {wires} wires");
         // Memory is kept for each wire, so the file's own length has to vouch for their number.
@@ -110,7 +139,7 @@ impl<'a> R1cs<'a> {
             None => wires as usize <= bytes.len(),
         };
         ensure!(plausible, "the R1CS's header claims {wires} wires, which is not what it holds");
-        Ok(Self { wires, public: public as u32, constraints, section: unread.0 })
+        Ok(Self { wires, public: public as u32, constraints, section: unread.0, pinned })
     }
 
     /// Every constraint, in the file's order. Its coefficients are not read yet.
@@ -189,9 +218,10 @@ impl<'a> R1cs<'a> {
         unread: &mut Cursor,
         mut each: impl FnMut(u32, &[u8; 32]) -> Result<()>,
     ) -> Result<()> {
+        let mut checked = Checked::by(self.pinned);
         let mut terms = || {
-            (0..unread.u32()?).try_for_each(|_| {
-                let (wire, coefficient) = (unread.u32()?, unread.array()?);
+            (0..checked.u32(unread)?).try_for_each(|_| {
+                let (wire, coefficient) = (checked.u32(unread)?, &checked.array(unread)?);
                 ensure!(wire < self.wires, "there is no wire {wire}");
                 each(wire, coefficient)
             })

@@ -95,7 +95,7 @@ fn witnesses_in(
     numbers: Range<u16>,
 ) -> Result<Vec<Witness>, ApiError> {
     let (bytes, parts) = (start_of(key, 1) as usize, numbers.start.into()..numbers.end.into());
-    Witness::open_parts(spool.path(), bytes, parts).map_err(|error| disk_error(error.into()))
+    Witness::open_parts(spool.file(), bytes, parts).map_err(|error| disk_error(error.into()))
 }
 
 fn witness_in(key: &CutKey, spool: &Spool, witness: u16) -> Result<Witness, ApiError> {
@@ -307,12 +307,13 @@ impl Intake {
                 if !has_arrived(start + head_bytes(key)).await {
                     break;
                 }
-                let whole = (spool.filled() / start_of(key, 1)) as u16;
+                let whole = (spool.file().mappable() / start_of(key, 1)) as u16;
                 if slicing.cutting.is_none() && whole > slicing.witness {
                     slicing.take_whole(upload, spool, whole).await?;
                     continue;
                 }
-                self.slice(upload, spool, slicing, |bytes| has_arrived(start + bytes)).await?;
+                let can_be_read = |bytes| has_arrived(spool.file().needed_for(start + bytes));
+                self.slice(upload, spool, slicing, can_be_read).await?;
                 if (slicing.next as usize) < key.chunks.len() {
                     break;
                 }

@@ -1,6 +1,6 @@
 //! Opening a circuit's file within the budget, and converting it if it is an R1CS.
 
-use std::path::Path;
+use std::sync::Arc;
 
 use shardproof_circuit::{Circuit, Conversion, Digest, Error, R1csChoice, R1csLayout};
 use shardproof_coordinator::records::Cut;
@@ -10,6 +10,7 @@ use shardproof_prover::{Appetite, ChunksMade, Setup, key_conversion, log_rows};
 use super::bad_request;
 use super::keygen::{Budget, Revoked};
 use super::registrar::{cores, refusal};
+use super::spool::Spool;
 
 /// Of one constraint of an R1CS, which is held whole.
 const MAX_TERMS: u64 = 1 << 20;
@@ -17,7 +18,7 @@ const MAX_TERMS: u64 = 1 << 20;
 pub struct Reader<'a> {
     pub budget: &'a Budget,
     pub revoked: &'a Revoked,
-    pub path: &'a Path,
+    pub spool: &'a Arc<Spool>,
     /// The layout should fit it.
     pub setup: &'a Setup,
     /// The most that a batch will have.
@@ -27,11 +28,12 @@ pub struct Reader<'a> {
 
 impl Reader<'_> {
     pub async fn open(&self, choice: R1csChoice) -> Result<Circuit, ApiError> {
-        let (path, witnesses) = (self.path.to_owned(), self.witnesses);
+        let (path, witnesses) = (self.spool.path().to_owned(), self.witnesses);
         let setup = (self.setup.scheme(), self.setup.log_rows());
         let price = self.budget.run(0, 1, self.revoked, || Circuit::opening_bytes(path, MAX_TERMS));
-        let (bytes, path) = (price.await?.map_err(refusal)?, self.path.to_owned());
-        let open = move || Circuit::open_with(path, key_conversion(setup, choice, witnesses));
+        let (bytes, spool) = (price.await?.map_err(refusal)?, self.spool.clone());
+        let open =
+            move || Circuit::open_pinned(spool.file(), key_conversion(setup, choice, witnesses));
         let threads = cores().min(Conversion::PRICED_THREADS);
         let circuit =
             self.budget.run(bytes, threads, self.revoked, open).await?.map_err(refusal)?;

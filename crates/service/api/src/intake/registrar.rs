@@ -275,12 +275,15 @@ impl Registrar {
         order: &Order,
         spool: &Arc<Spool>,
     ) -> Option<Result<(), ApiError>> {
-        let (mut pause, mut waited) = (FIRST_PAUSE, Duration::ZERO);
+        let (mut pause, mut waited, mut was_refused) = (FIRST_PAUSE, Duration::ZERO, false);
         loop {
             let leader = self.node.leader().ok()?;
             let Err(error) = self.add(order, spool).await else { return Some(Ok(())) };
             if error.code == ErrorCode::BadRequest {
-                // The file may have been sound when it came.
+                // The file may have been sound when it came, or have been read wrongly just once.
+                if !std::mem::replace(&mut was_refused, true) && !spool.is_unsound() {
+                    continue;
+                }
                 return Some(spool.check().await.and(Err(error)));
             }
             if error.code == ErrorCode::QueueFull {
@@ -356,9 +359,9 @@ impl Registrar {
         spool: &Arc<Spool>,
         setup: &Setup,
     ) -> Result<(Circuit, u8), ApiError> {
-        let (budget, path, witnesses) = (&self.budget, spool.path(), wishes.witnesses());
+        let (budget, witnesses) = (&self.budget, wishes.witnesses());
         let max_public_inputs = self.max_public_inputs;
-        let reader = Reader { budget, revoked, path, setup, witnesses, max_public_inputs };
+        let reader = Reader { budget, revoked, spool, setup, witnesses, max_public_inputs };
         let settled = settled_layout(leader, &self.setups, tenant, wishes.root(*file), *id).await?;
         let (circuit, log_slots) = match settled {
             Settled::Nothing => reader.anew(R1csChoice::default()).await?,

@@ -2,11 +2,12 @@
 //!
 //! They are never synced, and nothing is promised on their strength. So those of an earlier
 //! process cannot be trusted, and are deleted. Their bytes are hashed on the way in, and nothing
-//! that was read from one is acted on until [`Spool::check`] has found them unchanged.
+//! that was read from one is acted on until [`Spool::check`] has found them unchanged. A disk may
+//! err only once, so each read is also compared with what arrived.
 
 use std::collections::HashMap;
 use std::io::Read;
-use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -15,11 +16,11 @@ use std::{fs, io};
 use bytes::Bytes;
 use rustix::fs::{FallocateFlags, fallocate, fstatvfs};
 use rustix::io::Errno;
-use shardproof_circuit::Digest;
+use shardproof_circuit::{Digest, PinnedFile};
 use shardproof_kernels::{mapping_faults, survive_mapping_faults};
 use shardproof_protocol::api::{ApiError, ErrorCode};
 use shardproof_slicing::blocking;
-use tempfile::NamedTempFile;
+use tempfile::{NamedTempFile, TempPath};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 
 use super::{Incoming, store_error};
@@ -97,10 +98,11 @@ impl Spools {
             let message = format!("{FILES_A_TENANT} files are part way in, which is the limit");
             ApiError::new(ErrorCode::QueueFull, message).retry_after(1000)
         })?;
-        let file = NamedTempFile::new_in(&self.dir).map_err(disk_error)?;
-        file.as_file().set_len(length).map_err(disk_error)?;
+        let (file, path) = NamedTempFile::new_in(&self.dir).map_err(disk_error)?.into_parts();
+        let pin = || PinnedFile::new(file, tempfile::tempfile_in(&self.dir)?, length);
         Ok(Arc::new(Spool {
-            file,
+            file: pin().map_err(disk_error)?,
+            path,
             filled: watch::Sender::new(0),
             writer: Mutex::default(),
             length,
@@ -118,7 +120,8 @@ pub fn disk_error(error: io::Error) -> ApiError {
 
 /// It is filled from the front, and what is filled never changes. Dropping it deletes it.
 pub struct Spool {
-    file: NamedTempFile,
+    file: PinnedFile,
+    path: TempPath,
     filled: watch::Sender<u64>,
     writer: Mutex<Writer>,
     /// That which it was made with.
@@ -145,7 +148,11 @@ struct Writer {
 
 impl Spool {
     pub fn path(&self) -> &Path {
-        self.file.path()
+        &self.path
+    }
+
+    pub fn file(&self) -> &PinnedFile {
+        &self.file
     }
 
     pub fn filled(&self) -> u64 {
@@ -157,11 +164,12 @@ impl Spool {
         self.writer().has_failed
     }
 
-    /// Whether it has lost its end, or reading it as memory may have given zeros.
+    /// Whether it has lost its end, a read was wrong, or reading it as memory may have given zeros.
     pub fn is_unsound(&self) -> bool {
         let least = self.length.max(self.filled());
         mapping_faults() != self.faults
-            || self.file.as_file().metadata().map_or(true, |file| file.len() < least)
+            || self.file.has_changed()
+            || self.file.unchecked().metadata().map_or(true, |file| file.len() < least)
     }
 
     /// That of the bytes that arrived, whatever the disk has made of them.
@@ -188,8 +196,7 @@ impl Spool {
     }
 
     pub fn read(&self, offset: u64, bytes: u64) -> io::Result<Bytes> {
-        let mut part = vec![0; bytes as usize];
-        self.file.as_file().read_exact_at(&mut part, offset).map(|()| part.into())
+        self.file.read(offset..offset + bytes)
     }
 
     /// Takes in `body`, which starts at `offset`. That must not be beyond what is filled.
@@ -229,7 +236,7 @@ impl Spool {
         let filled = self.filled();
         if let Some(new) = piece.get((filled - offset) as usize..) {
             self.check_share(new.len() as u64)
-                .and_then(|()| self.file.as_file().write_all_at(new, filled).map_err(disk_error))
+                .and_then(|()| self.file.append(new).map_err(disk_error))
                 .inspect_err(|_| writer.has_failed = true)?;
             writer.hasher.update(new);
             self.share.bytes.fetch_add(new.len() as u64, Relaxed);
@@ -248,7 +255,7 @@ impl Spool {
             return Err(ApiError::new(ErrorCode::QueueFull, message).retry_after(1000));
         }
         // A file system that gives no size is not taken for a full one.
-        let disk = fstatvfs(self.file.as_file()).ok().filter(|disk| disk.f_blocks > 0);
+        let disk = fstatvfs(self.file.unchecked()).ok().filter(|disk| disk.f_blocks > 0);
         if disk.is_some_and(|disk| taken + more > disk.f_bavail.saturating_mul(disk.f_frsize)) {
             return Err(disk_error(io::Error::other(
                 "the tenant's files would take half of its room",

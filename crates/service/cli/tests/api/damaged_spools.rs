@@ -1,8 +1,12 @@
 //! A file that changes on the leader's disk between its arrival and its use.
 
+#[path = "../common/preload.rs"]
+mod preload;
+
 use std::fs;
 use std::os::unix::fs::FileExt;
 
+use serde_json::json;
 use shardproof_circuit::{Digest, Witness};
 use shardproof_client::Slicing;
 use shardproof_coordinator::keys;
@@ -28,7 +32,7 @@ fn overwrite(service: &Service, length: usize, at: usize, byte: u8) {
 #[tokio::test]
 async fn a_circuit_that_is_damaged_while_it_waits_for_its_turn_gets_no_keys() {
     let service = Service::start(SMALL).await;
-    let Service { alice, folder, .. } = &service;
+    let folder = &service.folder;
     // The last coefficient is that of the public sum. With 3 for 1 the file is still a circuit,
     // and with another first byte it is none.
     for (batch, terms, is_circuit) in [(0, 3, true), (1, 6, false)] {
@@ -43,16 +47,84 @@ async fn a_circuit_that_is_damaged_while_it_waits_for_its_turn_gets_no_keys() {
         let path = format!("/v1/circuits/{id}?wait_ms=60000");
         let ended = service.get("alice", &path).await;
         assert!(ended.status == 200 || ended.refusal() == "404 not_found", "{}", ended.text());
-        let file = service.file("sum.r1cs", &bytes);
-        assert_eq!(alice.register(&file, None, |_| {}).await.unwrap().id, id);
-        for (sum, state) in [(terms / 3, JobState::Failed), (terms, JobState::Published)] {
-            let values: Vec<_> =
-                [sum].into_iter().chain(vec![1; terms as usize]).map(Fr::from).collect();
-            let witness = service.file("sum.wtns", &Witness::from_values(&values).to_bytes());
-            alice.submit(id, batch, &witness, by(Slicing::Client)).await.unwrap();
-            assert_eq!(service.settled(batch).await.state, state, "{terms} ones make {sum}");
-        }
+        assert_only_the_true_sum_is_proved(&service, batch, terms).await;
     }
+}
+
+async fn assert_only_the_true_sum_is_proved(service: &Service, batch: u64, terms: u32) {
+    let (alice, bytes) = (&service.alice, r1cs(terms, 0));
+    let id = Digest::of(&bytes);
+    let file = service.file("sum.r1cs", &bytes);
+    assert_eq!(alice.register(&file, None, |_| {}).await.unwrap().id, id);
+    for (sum, state) in [(terms / 3, JobState::Failed), (terms, JobState::Published)] {
+        let values: Vec<_> =
+            [sum].into_iter().chain(vec![1; terms as usize]).map(Fr::from).collect();
+        let witness = service.file("sum.wtns", &Witness::from_values(&values).to_bytes());
+        alice.submit(id, batch, &witness, by(Slicing::Client)).await.unwrap();
+        assert_eq!(service.settled(batch).await.state, state, "{terms} ones make {sum}");
+    }
+}
+
+/// While `$FAULT` exists, each mapping of a .r1cs file has 3 for its last coefficient. Reads are true.
+const BAD_MAPPINGS: &str = r#"
+#include <stdlib.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+void *mmap64(void *at, size_t bytes, int rights, int flags, int file, off_t offset) {
+    char magic[4];
+    if (file < 0 || access(getenv("FAULT"), F_OK) || pread(file, magic, 4, 0) != 4 || memcmp(magic, "r1cs", 4))
+        return (void *)syscall(SYS_mmap, at, bytes, rights, flags, file, offset);
+    char *copy = (char *)syscall(SYS_mmap, at, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE, file, offset);
+    copy[bytes - 32] = 3;
+    return copy;
+}
+"#;
+
+#[tokio::test]
+async fn nor_does_one_that_the_disk_gives_wrongly_to_the_conversion_alone() {
+    let service = Service::start(SMALL).await;
+    let (library, fault) =
+        (preload::library(&service.folder, BAD_MAPPINGS), service.file("fault", b""));
+    let coordinator = &service.cluster.coordinators[0].process;
+    coordinator.kill();
+    coordinator
+        .restart_once_with(|it| {
+            it.env("LD_PRELOAD", &library).env("FAULT", fault.to_string_lossy())
+        })
+        .unwrap();
+    let queued = service.call("alice", "POST /v1/circuits", r1cs(3, 0)).await.ok();
+    let path = format!("/v1/circuits/{}?wait_ms=60000", queued["id"].as_str().unwrap());
+    let ended = service.get("alice", &path).await;
+    fs::remove_file(fault).unwrap();
+    assert_only_the_true_sum_is_proved(&service, 0, 3).await;
+    assert_eq!(ended.refusal(), "404 not_found", "the fault was not met");
+}
+
+#[tokio::test]
+async fn a_witness_that_is_wrong_only_while_it_is_sliced_is_asked_for_again() {
+    let service = Service::start(MIXED).await;
+    let public = [service.public(0), service.public(1)].concat();
+    let new = json!({ "batch": 0, "circuit": service.circuit, "witnesses": 2, "public": public });
+    let opened = service.call("alice", "POST /v1/uploads", new.to_string()).await.ok();
+    let upload = format!("/v1/uploads/{}", opened["upload"]["id"].as_str().unwrap());
+    let both = [service.witness_bytes(0), service.witness_bytes(1)].concat();
+    let part = async |from: usize, to: usize| {
+        service.call("alice", &format!("PUT {upload}/witness?offset={from}"), &both[from..to]).await
+    };
+    let (first, second) = (both.len() / 4 + 1000, 3 * both.len() / 4);
+    let at = first - 20;
+    part(0, first).await.ok();
+    overwrite(&service, both.len(), at, both[at] ^ 1);
+    part(first, second).await.ok();
+    overwrite(&service, both.len(), at, both[at]);
+    let reply = part(second, both.len()).await;
+    assert_eq!(reply.status, 503, "{}", reply.text());
+
+    let files = [service.witness(0), service.witness(1)];
+    service.alice.submit_all(service.circuit, 0, &files, by(Slicing::Coordinator)).await.unwrap();
+    assert_eq!(service.settled(0).await.state, JobState::Published);
 }
 
 #[tokio::test]
