@@ -201,6 +201,33 @@ async fn a_skip_or_a_retry_can_be_repeated_once_its_batch_is_archived() {
     assert_eq!(code(service.alice.retry(0).await), ErrorCode::Conflict);
 }
 
+#[tokio::test]
+async fn a_skip_of_the_first_unpublished_batch_waits_for_an_archive_that_lags() {
+    const HELD: u64 = 1 + 1024 + 64;
+    let service = Service::start(Shape { workers: 0, flags: "--recent-batches 1", ..SMALL }).await;
+    let in_the_way = service.blob("archive/job");
+    std::fs::create_dir_all(service.blob("archive"))
+        .and_then(|()| std::fs::write(&in_the_way, ""))
+        .unwrap();
+    for batches in Vec::from_iter(0..HELD).chunks(64) {
+        futures::future::try_join_all(batches.iter().map(|&it| service.alice.skip(it)))
+            .await
+            .unwrap();
+    }
+    let skip =
+        async |batch| service.call("alice", &format!("POST /v1/batches/{batch}/skip"), "").await;
+    assert_eq!(skip(HELD + 1).await.refusal(), "429 queue_full");
+    assert_eq!(skip(HELD).await.refusal(), "503 unavailable");
+    assert_eq!(code(service.alice.status(HELD).await), ErrorCode::NotFound);
+    std::fs::remove_file(in_the_way).unwrap();
+    eventually("it is skipped", async || {
+        let status = skip(HELD).await.status;
+        assert_ne!(status, 429);
+        status == 200
+    })
+    .await;
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_granted_url_takes_only_its_pack() {
     let service = Service::start(Shape { coordinators: 2, workers: 0, ..SMALL }).await;
