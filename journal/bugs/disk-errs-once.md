@@ -13,6 +13,6 @@ A few reads can only cause a refusal, such as that of the file's kind, or of a b
 
 **Not chosen.** Reading the R1CS into memory would refuse large circuits that fit today. Converting it twice would not help, since both would read the same wrong page of the file cache.
 
-**Cost.** A spooled file takes a 32nd more disk, and a second descriptor. COST A bad circuit is read twice. A changed block passes once in 2^32.
+**Cost.** A spooled file takes a 32nd more disk, and a second descriptor. The leader hashes each block when it arrives, and again at each use, which we have not timed. A bad circuit is read twice. A changed block passes once in 2^32.
 
 **Tests.** `nor_does_one_that_the_disk_gives_wrongly_to_the_conversion_alone` and the next, in `damaged_spools.rs`.

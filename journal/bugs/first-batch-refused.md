@@ -22,7 +22,16 @@ Unsolved runs no longer count. A receipt that waits for a lost witness stops wai
 
 In the second case the batch is proved, and is published once the archive has moved. Until then it stays the first unpublished batch, so the tenant has at most one record more than before.
 
-**Tried and undone.** A *skip* at the archive's limit is refused with `queue_full`, and can be repeated once the archive moves. We recorded it like a proof instead.
-An independent test then had the next batch refused, though all before it were shown as final. Letting that one in lets it be skipped too, without end. So either a skip or a batch must wait, and the promise is for the batch.
-
 **Tests.** The three in the core's `first_batch.rs`. The first replaces `a_tenant_is_held_back_while_its_runs_wait_for_receipts`, which required the refusal. It requires the bound on journals, and that later batches are refused.
+
+## A skip at the archive's limit
+
+A *skip* of the first unpublished batch still got `queue_full`.
+
+**Tried and undone.** We recorded it like a proof. An independent test then had the next batch refused, though all before it were shown as final.
+
+**Something must wait.** A tenant can submit, cancel and skip without end, and each such batch has a record that must be kept. So while the archive takes none, a bounded store cannot accept all three calls.
+
+**Fix.** The call now waits for the archive, so a lag costs only time. If the archive takes nothing of that tenant's for five seconds, the answer is `unavailable`, as for any other call that needs a failing bucket. That is still a refusal, and clients repeat it as they did the other.
+
+**Test.** `a_skip_of_the_first_unpublished_batch_waits_for_an_archive_that_lags`.
