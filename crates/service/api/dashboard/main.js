@@ -14,6 +14,8 @@ const FLEET_PERIOD_MS = 1500;
 const VERDICT_PERIOD_MS = 5000;
 /** A full queue and the recent batches before it. */
 const JOBS = 100;
+/** Of an overview, those that are summed over the cells. */
+const COUNTS = ["epoch", "verdicts", "jobs_proving", "jobs_queued", "jobs_held", "jobs_blocking", "requests", "hedges"];
 
 /** The verdicts of each cell. */
 const feeds = [];
@@ -42,12 +44,12 @@ function mostTelling(jobs) {
 /** A verdict in a span names the tenant NAME.spans. */
 const whose = (job) => `tenant=${job.tenant.replace(/\.spans$/, "&spans=true")}`;
 
-/** A restore may have lost it. */
-async function readPinned() {
+/** A restore may have lost it, or its cell may be away. */
+async function readPinned(away) {
   try {
     return await read(`/v1/batches/${pinned.batch}?${whose(pinned)}`);
   } catch (error) {
-    if (error.cause !== "not_found") throw error;
+    if (error.cause !== "not_found" && !away) throw error;
     pinned = null;
   }
 }
@@ -70,7 +72,7 @@ async function readFeed(cell) {
 
 async function readVerdicts(cells, count) {
   if (count !== feedsRead.count || (count && performance.now() > feedsRead.at + VERDICT_PERIOD_MS)) {
-    for (const { cell, leader } of cells) if (leader) await readFeed(cell);
+    for (const { cell } of cells) await readFeed(cell);
     feedsRead = { count, at: performance.now() };
   }
   return feeds.flat().sort((a, b) => a.at - b.at);
@@ -84,29 +86,53 @@ function leadership(cells, epoch) {
   return `${cells.length} cells, led by ${leaders.map(share).join(", ")}`;
 }
 
+const thoseThatCome = async (reads) => (await Promise.allSettled(reads)).map((it) => it.value).filter(Boolean);
+
+/** Each cell is read apart, so that one which is away hides no other. */
+async function readOverviews(cells) {
+  const reads = cells.map(async ({ cell }) => ({ cell, ...(await read(`/v1/overview?cell=${cell}`)) }));
+  const answers = await thoseThatCome(reads);
+  return answers.length ? answers : Promise.all(reads);
+}
+
+function together(overviews) {
+  const sum = (name) => [name, overviews.reduce((sum, it) => sum + it[name], 0)];
+  return { ...Object.fromEntries(COUNTS.map(sum)), now: Math.max(...overviews.map((it) => it.now)) };
+}
+
+/** The capacity is that of all cells, or unknown. */
+async function readFleet(cells, away) {
+  const workersOf = ({ cell }) => read(`/v1/workers?cell=${cell}`);
+  if (away) return { workers: (await Promise.all(cells.map(workersOf))).flat() };
+  const [workers, capacity] = await Promise.all(["/v1/workers", "/v1/capacity"].map(read));
+  return { workers, capacity };
+}
+
 async function refresh() {
-  const [overview, names, cells] = await Promise.all(["/v1/overview", "/v1/tenants", "/v1/cells"].map(read));
+  const [names, cells] = await Promise.all(["/v1/tenants", "/v1/cells"].map(read));
+  const overviews = await readOverviews(cells);
+  const [overview, away] = [together(overviews), cells.length - overviews.length];
   const jobsOf = async (name) => ({ name, ...(await read(`/v1/batches?tenant=${name}&limit=${JOBS}`)) });
-  const tenants = await Promise.all(names.map(jobsOf));
+  const tenants = await (away ? thoseThatCome(names.map(jobsOf)) : Promise.all(names.map(jobsOf)));
   const jobs = tenants.flatMap((tenant) => tenant.jobs);
-  const shown = (pinned && (await readPinned())) ?? mostTelling(jobs);
+  const shown = (pinned && (await readPinned(away))) ?? mostTelling(jobs);
   const spans = shown ? await spansOf(shown, overview) : [];
-  const verdicts = await readVerdicts(cells, overview.verdicts);
+  const verdicts = await readVerdicts(overviews, overview.verdicts);
   if (performance.now() > fleet.at + FLEET_PERIOD_MS) {
-    const [workers, capacity] = await Promise.all(["/v1/workers", "/v1/capacity"].map(read));
-    fleet = { workers, capacity, at: performance.now() };
+    fleet = { ...(await readFleet(overviews, away)), at: performance.now() };
   }
 
   $("main").hidden = false;
   showFigures(overview, jobs);
   showJobs(tenants, overview.now, shown, pin);
   showTimeline(shown, spans, overview.now);
-  showCapacity(fleet.capacity, tenants);
+  if (fleet.capacity) showCapacity(fleet.capacity, tenants);
   showFleet(fleet.workers);
   showVerdicts(verdicts, overview.now, pin);
   $("#follow").ariaPressed = !pinned;
   $("#follow").textContent = pinned ? "Follow live" : "Following live";
-  return leadership(cells, overview.epoch);
+  const lacking = cells.map(({ cell }) => cell).filter((cell) => overviews.every((it) => it.cell !== cell));
+  return away ? ["warn", `no answer from cell ${lacking.join(", ")}`] : ["good", leadership(cells, overview.epoch)];
 }
 
 function showFigures(overview, jobs) {
@@ -130,7 +156,7 @@ function showFigures(overview, jobs) {
 
 function showContact(tone, text) {
   Object.assign($("#leader"), { className: tone, textContent: text });
-  $("main").classList.toggle("stale", tone !== "good");
+  $("main").classList.toggle("stale", !["good", "warn"].includes(tone));
 }
 
 function askForToken(why) {
@@ -159,9 +185,8 @@ for (;;) {
   let signedIn = true;
   const woken = new Promise((resolve) => (wake = resolve));
   try {
-    const leaders = await refresh();
+    showContact(...(await refresh()));
     $("#login").hidden = true;
-    showContact("good", leaders);
   } catch (error) {
     signedIn = !(error instanceof Unauthorized);
     if (signedIn) showContact("bad", `out of date: ${error.message}`);

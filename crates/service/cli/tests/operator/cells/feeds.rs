@@ -152,4 +152,10 @@ async fn a_verdict_its_evidence_and_the_counts_are_found_in_any_cell() {
     let address = service.cluster.dashboard().unwrap();
     shell(&service, &format!(r#"node "$TOP/tests/dashboard/cells.mjs" '{address}'"#));
     service.folder.run(0, "evidence verify cell-2-verdict-0.evidence");
+
+    let coordinator = &service.cluster.coordinators[0];
+    coordinator.process.kill();
+    fs::remove_dir_all(coordinator.disk.join("cells/1")).unwrap();
+    coordinator.process.restart().unwrap();
+    shell(&service, &format!(r#"node "$TOP/tests/dashboard/cells.mjs" '{address}' 1"#));
 }
