@@ -358,7 +358,6 @@ impl Computation {
             Progress::Next(next) if next.is_doomed() && !passed.combiner.is_doomed() => {
                 Stand::Doomed(Arc::new(next))
             }
-            Progress::Next(combiner) if !combiner.is_doomed() => Stand::Doomed(Arc::new(combiner)),
             Progress::Next(combiner) => Stand::Asking(Arc::new(combiner)),
             Progress::Done(proof) => match verify(&key.verifying, public, &proof) {
                 Ok(proof) => Stand::Proved(Box::new(proof)),

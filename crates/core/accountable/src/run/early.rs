@@ -51,21 +51,13 @@ impl Run {
     pub(super) fn may_blame_early(&self) -> bool {
         let (barrier, plan) = (self.passed.len() - 1, &self.assignment.plan);
         // Without lanes, the first check follows two commitments, and garbage begins at the first.
-        let is_too_late =
-            plan.helper_barrier() == 1 && barrier == 2 && self.convicted_signers().is_empty();
+        let is_too_late = plan.helper_barrier() == 1 && barrier == 2;
         let is_new = self.journal.passed.len() == barrier && self.journal.lost.is_empty();
         // Another liar may lie later on, and then needs an attempt of its own.
         is_new && !is_too_late && self.journal.attempt() == 1 && self.max_attempts > 2
     }
 
-    fn convicted_signers(&self) -> BTreeSet<Address> {
-        &self.journal.signers() & &self.convicts
-    }
-
     pub(super) fn blame_early(&mut self, record: Record, next: Arc<Combiner>) {
-        if !next.is_doomed() && self.convicted_signers().is_empty() {
-            return self.save(vec![record], Next(Onward::Ask(next)));
-        }
         let (tried, chunks, pending) = Default::default();
         self.early = Some(Early { record, next, tried, chunks, pending, is_conclusive: true });
         self.compute(Kind::Locate(self.passed.clone()));
@@ -74,7 +66,6 @@ impl Run {
     pub(super) fn located(&mut self, misfits: Vec<u32>) {
         let latest = &self.passed[self.passed.len() - 2..];
         let tried = BTreeSet::from_iter(misfits.into_iter().flat_map(|it| signers(latest, it)));
-        let tried = Some(self.convicted_signers()).filter(|it| !it.is_empty()).unwrap_or(tried);
         let is_theirs = |&chunk: &u32| signers(&self.passed, chunk).any(|it| tried.contains(&it));
         let mut chunks = Vec::from_iter((0..self.assignment.chunks()).filter(is_theirs));
         if chunks.len() > TRIALS_AT_ONCE {
@@ -115,9 +106,7 @@ impl Run {
         let Early { record, next, mut chunks, is_conclusive, .. } = early;
         let held = self.passed.len() - 1;
         let first = chunks.values().flatten().map(|(barrier, _)| *barrier).min();
-        if !first.is_some_and(|first| {
-            is_conclusive && (first + 1 >= held || !self.convicted_signers().is_empty())
-        }) {
+        if !first.is_some_and(|first| is_conclusive && first + 1 >= held) {
             return self.save(vec![record], Next(Onward::Ask(next)));
         }
         // The held barrier goes on record even if its challenge was false. Its answers are then

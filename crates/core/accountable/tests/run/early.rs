@@ -126,27 +126,3 @@ fn a_replay_that_lacks_its_inputs_puts_the_lie_on_record_and_lets_the_attempt_go
     bench.run(|_| (HONEST, Says::Truth)).unwrap();
     assert_eq!((bench.rewinds(), bench.convicts), (vec![3], [address(1)].into()));
 }
-
-#[test]
-fn replaying_a_convicts_answers_at_once() {
-    use crate::bench::{Bench, HONEST, Says, Turn, address};
-    for (passed, second) in [(2, None), (4, None), (2, Some(1)), (2, Some(2)), (4, Some(2))] {
-        for is_known in [false, true] {
-            let mut bench = Bench::new();
-            let script = |turn: &Turn| match (turn.attempt, turn.chunk, turn.barrier) {
-                (_, 7, 0) => turn.by(1, Says::Garbage),
-                (1, 5, at) if Some(at) == second => turn.by(3, Says::Garbage),
-                _ => (HONEST, Says::Truth),
-            };
-            bench.run(script).unwrap();
-            bench.records.truncate(passed);
-            bench.asked.clear();
-            bench.convicts.retain(|&it| is_known && it == address(1));
-            bench.run(script).unwrap();
-            bench.audit(true);
-            let (asked, rewinds) = (bench.asked.len(), bench.rewinds());
-            let is_named = second.map(|_| bench.convicts.contains(&address(3)));
-            println!("RESULT {passed} {second:?} {is_known}: {asked} {rewinds:?} {is_named:?}");
-        }
-    }
-}

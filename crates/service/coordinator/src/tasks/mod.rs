@@ -78,13 +78,7 @@ async fn compute(task: &Compute, shop: &Workshop) -> Result<Outcome, Setback> {
 async fn load(task: &Load, shop: &Workshop) -> Result<(Run, Places), Setback> {
     let Load { spec, manifest, journal, max_attempts } = task;
     let (assignment, places) = assign(spec.clone(), manifest, journal.record.plan(), shop).await?;
-    let is_of_format_6 =
-        journal.readable().any(|it| it.signatures.is_none() && !it.body.blobs().is_empty());
-    let journal = journal.load(&shop.blobs).await?;
-    if is_of_format_6 && journal.whole_records().count() < journal.barriers_passed() {
-        return Err(Setback::Lost("replies were lost with their signatures".into()));
-    }
-    Ok((Run::new(assignment, journal, *max_attempts), places))
+    Ok((Run::new(assignment, journal.load(&shop.blobs).await?, *max_attempts), places))
 }
 
 async fn assign(

@@ -1179,23 +1179,3 @@ async fn a_reply_that_is_lost_is_sampled_by_its_signature() {
     service.cancel().await;
     service.assert_that_all_are_paid().await;
 }
-
-#[tokio::test]
-async fn failing_a_run_that_has_lost_its_signatures() {
-    let mut service = with_a_lie_and_no_signatures().await;
-    service.damage_blobs(keys::JOURNALS).await;
-    service.change_leader();
-    (0..4).for_each(|worker| service.join(worker));
-    service.run(3 * SECOND, truth).await;
-    println!("RESULT failures {}", service.core.overview().failures);
-    service.asked.clear();
-    service.submit(0).await;
-    service.run(15 * SECOND, truth).await;
-    let paid = [service.kinds_of_credit(0, 0).await, service.kinds_of_credit(1, 0).await];
-    println!(
-        "RESULT {} {} {} {paid:?}",
-        service.is_proved(),
-        service.faulty(),
-        service.asked.len()
-    );
-}
