@@ -15,6 +15,8 @@
 The replies may be gone before the takeover: their blob is damaged, or the earlier leader was killed before it had stored it. That blob was the only copy of the signatures, and a worker is convicted only on its signature. So no fix exists.
 The job is still proved. `its_liar_is_convicted_though_the_replies_were_lost_before_that` is expected to fail.
 
+**Failing such a run, tried.** We had the next leader fail a run whose replies were gone with their signatures, so that it would show no second challenge. In that test the true job failed, and nobody was convicted. The tenant's new submission was then asked all 32 requests again. Challenges follow from the answers alone, so its workers saw the second one anyway. We undid it.
+
 The loss happens inside 5b42e6e, at the moment when it stops, so only a step before that moment prevents it. [The upgrade](../../docs/operations.md#rolling-upgrade) now has that step: let live runs end first.
 We weighed three ways to enforce it, by reading the code, and built none:
 

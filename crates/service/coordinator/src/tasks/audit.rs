@@ -122,7 +122,7 @@ async fn journal(task: &Audit, shop: &Workshop) -> Result<Journal, Setback> {
             journal.continue_with(&assignment, &entries);
             journal
         };
-        return Ok(shop.compute(mend).await?);
+        return shop.compute(mend).await;
     }
     Ok(journal)
 }
