@@ -73,9 +73,36 @@ We had suspected the loss of the metadata store. The traces show that it plays n
 In the first two, each attempt begins within a second of the one that it waits for. The bound on waiting does not cover them, since no worker is within the operator's limits. We changed nothing.
 The first and the last have since passed, but only because other changes moved their draws.
 
+## A lone worker is prodded
+
+`just-late` holds each answer a fifth longer than the last, up to 10 s, until a request is cancelled. With no second worker none ever was, so the leader told it that it had no rival.
+Now a worker that is home to all of a run's chunks has one request of each barrier cancelled, after two allowances.
+
+Two earlier tries withdrew very late requests, and were dropped for what that might cost honest slow workers. This one keeps the request wanted. A worker never stops a request that it has begun, so that answer counts as before.
+One that was only queued is handed back and asked again, with no miss. That costs a round trip in each barrier, and shows in the timeline. Requests with a download are left alone.
+
+The table has the second at which each seed ended, on 0ea461ea. Bold ones are late.
+
+| seed | options | before | **chosen** | every overdue request, at any worker | only the first of its lane, at any worker | that, after eight allowances |
+|---:|---|---:|---:|---:|---:|---:|
+| 1000647699872 | | 194 | 20 | 23 | 20 | 62 |
+| 1000647745378 | `--stacked` | 172 | 66 | 63 | 178 | 215 |
+| 1000647871182 | `--stacked --cells 3` | **324** | 230 | 194 | 260 | 279 |
+| 1000877458627 | the same | 297 | 128 | 110 | 171 | 272 |
+| 567418972448 | `--cells 3` | 306 | 27 | 30 | 27 | 48 |
+| 4410121 | `--scheme powers --cells 3` | **595** | 77 | 74 | 64 | 104 |
+| 393889738 | `--stacked --cells 3` | **433** | 161 | 158 | 254 | |
+| 1000300953904 | the same | 83 | 57 | 56 | 60 | |
+| 1000640001934 | the same | **369** | 141 | 39 | | |
+| 51642670 | the same | 212 | 166 | 172 | | |
+
+Cancelling every overdue request is a little quicker here, but would send the whole queue of an overloaded fleet twice.
+This helps only against a worker that wants to keep its work. One that ignores it still costs its delay at each barrier, and the bound on waiting promises nothing then.
+The tests are the last two of the scheduler's `tests/fleet/load.rs`.
+
 ## Still open
 
-**Cells take turns at a lone worker.** `just-late` holds each answer a fifth longer than the last, up to 10 s, until a request is cancelled. With no second worker, none ever is. It holds any number of answers at once, so in one cell all jobs share each wait.
+**Cells take turns at a lone worker** that holds its answers back whatever is cancelled. It holds any number of answers at once, so in one cell all jobs share each wait.
 With three cells, each pays its own 10 s a barrier. In seed 393889738 the worker hardly ever lacked work.
 
 | option | |
