@@ -8,6 +8,9 @@
 
 **Fix.** The child starts its threads, and each takes that filter before the file is read. We know of no cost.
 
-**What is left.** Other systems than Linux still have no filter.
+A second reading found that this child still got its parent's environment, which may hold the stores' secrets. What it prints reaches the tenant, as the reason for a refusal. It now gets no environment, and dies with its parent, as the cage does.
 
-**Test.** `cli/tests/operator/compiler.rs`.
+**Other systems than Linux** have no filter, so a worker there now takes no lots. Others calculate them.
+A coordinator there still runs calculators behind Wasmtime alone, since refusing them would break `up` on a laptop. Releases are only for Linux, and we have built on nothing else.
+
+**Tests.** `cli/tests/operator/compiler.rs`, and `the_compiler_gets_nothing_of_the_leaders_environment` in `cli/tests/api/inputs.rs`.

@@ -122,7 +122,7 @@ impl Caged {
 impl Cage {
     fn start(MachineCode(code): &MachineCode, wanted: &Wanted) -> Result<(Self, Sizes), Error> {
         let child = compiler::copy_of_this_program(ARGUMENT);
-        let mut child = child.and_then(|mut it| it.env_clear().spawn()).map_err(failed)?;
+        let mut child = child.and_then(|mut it| it.spawn()).map_err(failed)?;
         let pipes = child.stdin.take().zip(child.stdout.take()).expect("they are piped");
         let mut cage = Self { child, pipes };
         cage.ask(code, 0, wanted).map(|(_, sizes)| (cage, sizes))
@@ -188,7 +188,7 @@ fn report(out: &mut impl Write, outcome: Result<impl Serialize, Error>) -> io::R
 }
 
 /// The child ends with its parent, and before it if the machine runs out of memory.
-fn die_first() -> io::Result<()> {
+pub(crate) fn die_first() -> io::Result<()> {
     #[cfg(target_os = "linux")]
     {
         // Some containers forbid this. The kernel then chooses by size.

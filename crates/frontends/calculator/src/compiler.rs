@@ -34,6 +34,7 @@ pub(crate) struct MachineCode(pub Vec<u8>);
 /// Does the work of [`Caged`](crate::Caged), if that has started this process.
 pub fn serve_as_child() -> Option<ExitCode> {
     let compile = || -> wasmtime::Result<_> {
+        cage::die_first()?;
         // No thread can be started behind the lock.
         LazyLock::force(&ENGINE);
         rayon::broadcast(|_| cage::lock())
@@ -96,7 +97,9 @@ pub(crate) fn copy_of_this_program(argument: &str) -> io::Result<Command> {
     let program =
         if cfg!(target_os = "linux") { "/proc/self/exe".into() } else { std::env::current_exe()? };
     let mut command = Command::new(program);
-    command.arg(argument).stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null());
+    // The environment may hold the stores' secrets.
+    command.arg(argument).env_clear();
+    command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null());
     Ok(command)
 }
 

@@ -112,7 +112,8 @@ pub fn run_wrapped<L: Logic>(
         keep_ticket(Counter::new(market)?, worker, file.clone())?;
         args.ticket = Some(file);
     }
-    let refuses = args.no_calculators;
+    // Only Linux can keep a calculator's process from the key.
+    let refuses = args.no_calculators || !cfg!(target_os = "linux");
     let wrap = |core: Core| wrap(if refuses { core.without_calculators() } else { core });
     match run_process(args.prepare_process(1), wrap)? {
         Departure::Drained => output.yes(json!({ "banned": false }), "the worker has left"),

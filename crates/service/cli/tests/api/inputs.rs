@@ -254,3 +254,29 @@ async fn a_calculator_whose_process_dies_costs_the_leader_only_that_call() {
     service.call("alice", &send, input(1).to_string()).await.ok();
     assert_eq!(service.settled(0).await.state, JobState::Published);
 }
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn the_compiler_gets_nothing_of_the_leaders_environment() {
+    let service = Service::start(SMALL).await;
+    let put = format!("PUT /v1/circuits/{}/calculator", service.register_sum("alice").await);
+    let threads = format!("/proc/{}/task", service.cluster.coordinators[0].process.id().unwrap());
+    let look = eventually("the compiler", async || {
+        let lists = fs::read_dir(&threads).unwrap().flatten().map(|it| it.path().join("children"));
+        let read = |child: &str, file| fs::read_to_string(format!("/proc/{}/{file}", child.trim()));
+        let compilers = (lists.flat_map(fs::read_to_string))
+            .filter(|it| read(it, "cmdline").is_ok_and(|it| it.contains("compile-calculator")));
+        let environment = String::from_iter(compilers.flat_map(|it| read(&it, "environ")));
+        assert!(!environment.contains("PATH="));
+        !environment.is_empty()
+    });
+    let compile = async {
+        for functions in 2000.. {
+            service
+                .call("alice", &put, summing_with(TERMS, &"(func)".repeat(functions)))
+                .await
+                .ok();
+        }
+    };
+    tokio::select! { () = look => {}, () = compile => unreachable!() }
+}
