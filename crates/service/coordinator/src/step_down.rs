@@ -146,7 +146,7 @@ pub async fn watch(leader: Leader, metadata: &dyn Metadata, vitals: &Vitals) -> 
     tokio::select! {
         biased;
         () = loses_bucket => "the blob store is out of reach",
-        () = vitals.relieved.notified() => "a standby has the CPU, the workers or the other cells' bans that it lacks",
+        () = vitals.relieved.notified() => "a standby has the CPU, the workers, the bucket or the other cells' bans that it lacks",
         () = vitals.endure(is_unreachable) => "tenants reach a standby, and neither reaches this coordinator",
         () = vitals.endure(is_full) => "its disk is full",
     }

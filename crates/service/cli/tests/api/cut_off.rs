@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use shardproof_client::{Client, Slicing};
 use shardproof_lab::cluster::{Cluster, ClusterConfig, Coordinator, Cut};
+use shardproof_lab::damage::{Meddler, Meddling};
 use shardproof_lab::operator::await_workers;
 use shardproof_protocol::api::FORWARD;
 
@@ -118,6 +119,26 @@ async fn a_leader_that_no_worker_has_ever_reached_makes_way() {
     leader.process.restart().unwrap();
     service.submit(0, 0).await.unwrap();
     service.proved(0, 0).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn so_does_one_whose_own_link_to_the_bucket_passes_only_reads() {
+    let service = Service::start(Shape { coordinators: 2, ..SMALL }).await;
+    let (sound, muted) = pair(&service.cluster).await;
+    let node = service.cluster.stores.as_ref().unwrap().config().s3.remove(0);
+    let link = Meddler::before(node.trim_start_matches("http://")).await.unwrap();
+    muted
+        .process
+        .restart_once_with(|it| it.flag("--s3", format!("http://{}", link.address)))
+        .unwrap();
+    sound.process.kill();
+    service.submit(0, 0).await.unwrap();
+    service.proved(0, 0).await;
+    sound.process.restart().unwrap();
+    link.meddle(|request| request.starts_with("PUT ").then_some(Meddling::Answer(503)));
+    eventually("the standby leads", async || crate::lone::readiness(sound).await.is_ok()).await;
+    service.submit(1, 1).await.unwrap();
+    service.proved(1, 1).await;
 }
 
 async fn pair(cluster: &Cluster) -> (&Coordinator, &Coordinator) {

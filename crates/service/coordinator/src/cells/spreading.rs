@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use shardproof_store::BID;
+use shardproof_store::{BID, HEIR, Term};
 use tokio::time::{sleep, timeout};
 
 use super::Cells;
@@ -76,6 +76,7 @@ impl Cells {
                 && (vain < VAIN_BIDS || vain.is_multiple_of(VAIN_BIDS))
                 && !nodes.iter().any(|node| node.vitals.has_a_handicap())
                 && let Some(node) = heaviest.into_iter().rfind(|node| node.could_lead_at_once())
+                && node.blobs().takes_writes().await
             {
                 let (workers, advertise) =
                     (node.vitals.workers.load(Relaxed), self.advertise().into());
@@ -109,11 +110,17 @@ async fn take_a_bid(led: &[&Node], known: &mut BTreeMap<u32, Vec<u8>>) {
             && let Some(bid) = decode(&bid).ok().filter(is_fair)
             && node.metadata.reaches(&bid.advertise).await
         {
-            chosen = Some(node);
+            chosen = Some((node, bid.advertise));
         }
         known.insert(node.cell(), bid);
     }
-    chosen.into_iter().for_each(|node| node.hand_over());
+    if let Some((node, heir)) = chosen
+        && let Ok(leader) = node.leader()
+        && let Some(term) = leader.shop.archive.term()
+        && let Ok(Ok(())) = timeout(4 * PERIOD, term.post(HEIR, heir.into())).await
+    {
+        node.hand_over();
+    }
 }
 
 #[cfg(test)]

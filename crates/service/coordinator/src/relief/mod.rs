@@ -1,8 +1,8 @@
 //! A leader that cannot serve makes way for a standby that can, and never for one that is no better.
 //!
-//! It may be starved of CPU, reached by no worker, or cut off from another cell's bans. It then posts
-//! a *plea* each second, with its fitness. A standby that was fitter at several pleas in a row
-//! makes an *offer*. The others leave the coming election to that one.
+//! It may be starved of CPU, reached by no worker, unable to write to the bucket, or cut off from
+//! another cell's bans. It then posts a *plea* each second, with its fitness. A standby that was fitter
+//! at several pleas in a row makes an *offer*. The others leave the coming election to that one.
 
 mod cpu;
 mod fitness;
@@ -58,8 +58,9 @@ pub async fn take_part(node: &Node) -> Infallible {
         workers: vitals.workers.load(Relaxed),
         cpu,
     };
-    let as_standby = || async {
-        let has_bucket = matches!(timeout(2 * PERIOD, node.blobs().probe()).await, Ok(Ok(_)));
+    let as_standby = |plight: Plight| async move {
+        let has_bucket = matches!(timeout(2 * PERIOD, node.blobs().probe()).await, Ok(Ok(_)))
+            && (!plight.cannot_write || node.blobs().takes_writes().await);
         let cpu = if vitals.has_failed_to_serve() {
             Cpu::NONE
         } else {
@@ -103,7 +104,9 @@ fn plights(
         if has_jobs && (last.is_starved() || due.elapsed() > LAG && measured.elapsed() > REST) {
             (cpu, measured) = (Cpu::measure(&*leader.shop.host).await, Instant::now());
         }
-        let plight = Plight { fitness: fitness(cpu), lacks_workers: has_jobs && is_short };
+        let cannot_write = leader.shop.blobs.takes_no_writes().await;
+        let plight =
+            Plight { fitness: fitness(cpu), lacks_workers: has_jobs && is_short, cannot_write };
         Some((Some(plight), (cpu, measured)))
     })
 }
@@ -136,7 +139,7 @@ async fn plead(
 async fn answer<F: Future<Output = Option<Fitness>>>(
     metadata: &dyn Metadata,
     vitals: &Vitals,
-    fitness: impl Fn() -> F,
+    fitness: impl Fn(Plight) -> F,
 ) -> Infallible {
     let (mut known, mut heard, mut streak) = (None, Instant::now(), 0);
     loop {
@@ -158,7 +161,7 @@ async fn answer<F: Future<Output = Option<Fitness>>>(
             || (vitals.has_failed_to_serve() && vitals.has_made_way());
         let relieves =
             |it: Fitness| if may_fail { it.has_its_workers(&plight) } else { it.relieves(&plight) };
-        let relieves = fitness().await.is_some_and(relieves);
+        let relieves = fitness(plight).await.is_some_and(relieves);
         (heard, streak) = (Instant::now(), if relieves { streak + 1 } else { 0 });
         vitals.is_no_relief.store(!relieves, Relaxed);
         let doublings =

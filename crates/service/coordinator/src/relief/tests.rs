@@ -64,12 +64,13 @@ async fn handover_to(
 ) -> Option<u64> {
     let (store, began) = (Notices::default(), Instant::now());
     store.bid(OFFER, encode(&(6u64, 8u64))).await.unwrap();
-    let plight = Plight { fitness: leader, lacks_workers: leader.workers == 0 };
+    let plight =
+        Plight { fitness: leader, lacks_workers: leader.workers == 0, cannot_write: false };
     let plights = stream::repeat(()).then(async |()| {
         sleep(PERIOD).await;
         Some(plight)
     });
-    let fitness = || std::future::ready(Some(standby(began.elapsed().as_secs())));
+    let fitness = |_| std::future::ready(Some(standby(began.elapsed().as_secs())));
     tokio::select! {
         biased;
         _ = plead(&store, &store, plights) => Some(began.elapsed().as_secs()),

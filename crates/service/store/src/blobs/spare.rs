@@ -7,9 +7,11 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::time::Duration;
 
 use bytes::Bytes;
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, watch};
+use tokio::time::{Instant, timeout};
 
 use super::Blobs;
 use crate::Error;
@@ -24,6 +26,8 @@ const SMALL_BYTES: u64 = 6 << 20;
 /// It stays when the reserve is given up, so a later leader can tell that from one never made.
 const MADE: &str = "_reserve/made";
 const TRIAL: &str = "_reserve/trial";
+/// A sound bucket takes an empty blob well within this.
+const PROMPTLY: Duration = Duration::from_secs(1);
 
 /// What one process knows of its cell's reserve.
 #[derive(Default)]
@@ -35,6 +39,8 @@ pub(super) struct Spare {
     inquiry: Arc<Mutex<()>>,
     /// Each term of this process holds a clone.
     right: Arc<()>,
+    /// When the first write began since the last that succeeded.
+    unwritten_since: watch::Sender<Option<Instant>>,
 }
 
 impl Blobs {
@@ -47,6 +53,32 @@ impl Blobs {
     /// Whether the reserve has been given up, so that tenants must wait.
     pub fn is_short_of_room(&self) -> bool {
         self.spare().is_some_and(|spare| spare.shortages.load(SeqCst) > 0)
+    }
+
+    /// Whether the bucket promptly takes an empty blob from this process.
+    pub async fn takes_writes(&self) -> bool {
+        self.spare().is_none() || self.takes_a_write_within(PROMPTLY).await
+    }
+
+    /// Whether it has taken nothing for twice as long, and does not now. The margin keeps a bucket
+    /// that is slow for everybody from seeming sound to one process, and shut to another.
+    pub async fn takes_no_writes(&self) -> bool {
+        let since = self.spare().and_then(|spare| *spare.unwritten_since.borrow());
+        since.is_some_and(|since| since.elapsed() > 2 * PROMPTLY)
+            && !self.takes_a_write_within(2 * PROMPTLY).await
+    }
+
+    async fn takes_a_write_within(&self, time: Duration) -> bool {
+        let probe = format!("{TRIAL}/empty");
+        matches!(timeout(time, self.timed_write(&probe, Bytes::new())).await, Ok(Ok(())))
+    }
+
+    async fn timed_write(&self, key: &str, bytes: Bytes) -> Result<(), Error> {
+        let since = self.spare().map(|spare| &spare.unwritten_since);
+        since.iter().for_each(|it| it.send_modify(|it| *it = it.or(Some(Instant::now()))));
+        self.write(key, bytes).await?;
+        since.iter().for_each(|it| it.send_modify(|it| *it = None));
+        Ok(())
     }
 
     /// Learns whether an earlier leader has given the reserve up. If the bucket does not say,
@@ -142,7 +174,7 @@ impl Blobs {
         if is_tenants(key) && self.is_short_of_room() {
             return Err(Error::Full("the room that is left is kept for the live jobs".into()));
         }
-        let written = self.write(key, bytes.clone()).await;
+        let written = self.timed_write(key, bytes.clone()).await;
         let may_have = |spare: &&Spare| !is_tenants(key) && Arc::strong_count(&spare.right) > 1;
         match (written, self.spare().filter(may_have)) {
             (Err(Error::Full(_)), Some(_)) => {

@@ -19,6 +19,8 @@ pub use shardproof_writes::{STORE_COMMIT_BYTES, STORE_WRITES, Write};
 
 /// The notice by which a standby with fewer cells asks for this one.
 pub const BID: &str = "bid";
+/// The notice with the advertised URL of the candidate to whom all others leave the next election.
+pub const HEIR: &str = "heir";
 /// The notice that names the latest history in which cell 0 has found all cells. No later leader
 /// posts it again, so even an embedded store keeps it on its disk.
 pub const SURVEYED: &str = "surveyed";

@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, mpsc};
 use std::time::Duration;
 
-use shardproof_store::{Error, StoreConfig, Write};
+use shardproof_store::{Error, HEIR, StoreConfig, Write};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{sleep, timeout};
@@ -163,5 +163,29 @@ async fn replay(requests: &[Vec<u8>], member: &str) {
     while !String::from_utf8_lossy(&answers).contains("shardproof/fence") {
         let read = timeout(Duration::from_secs(30), stream.read_buf(&mut answers)).await;
         assert!(matches!(read, Ok(Ok(1..))), "the repeated commit was not turned down");
+    }
+}
+
+#[tokio::test]
+async fn an_heir_wins_only_the_next_election_and_holds_none_up_if_it_is_gone() {
+    let (_dir, stores) = cluster().await;
+    let open = async || stores.config().open().await.unwrap().0;
+    let (eager, slow) = (open().await, open().await);
+    slow.defer(Duration::from_secs(600));
+    let elect = async || {
+        tokio::select! {
+            term = eager.lead("eager") => ("eager", term.unwrap()),
+            term = slow.lead("slow") => ("slow", term.unwrap()),
+        }
+    };
+    let (mut winner, mut term) = elect().await;
+    assert_eq!(winner, "eager");
+    for (heir, expected) in [(Some("slow"), "slow"), (None, "eager"), (Some("gone"), "eager")] {
+        if let Some(heir) = heir {
+            term.post(HEIR, heir.into()).await.unwrap();
+        }
+        term.resign().await;
+        (winner, term) = elect().await;
+        assert_eq!(winner, expected);
     }
 }

@@ -17,7 +17,7 @@ use async_trait::async_trait;
 use tokio::sync::watch;
 use tokio::time::sleep;
 
-use super::{Metadata, Term};
+use super::{HEIR, Metadata, Term};
 use crate::{Error, StoreConfig};
 use client::Client;
 use term::{EtcdTerm, Revision};
@@ -52,6 +52,8 @@ impl Keys {
 const PULSE_EVERY: Duration = Duration::from_millis(250);
 const TAKE_OVER_AFTER: Duration = Duration::from_secs(2);
 const POLL: Duration = Duration::from_millis(100);
+/// For so long a vacancy is left to the [`HEIR`].
+const HEAD_START: Duration = Duration::from_secs(1);
 
 pub(crate) struct Etcd {
     client: Arc<Client>,
@@ -89,13 +91,18 @@ impl Etcd {
     /// The epoch, if the claim has won. Winning is always learnt by reading, since the answer to
     /// a takeover may be lost.
     async fn campaign(&self, claim: &Claim, vigil: &mut Vigil) -> Result<Option<u64>, Error> {
+        let heir = self.keys.notice(HEIR);
         let look = Txn {
-            then: vec![Op::get(&self.keys.leader), Op::get(&self.keys.pulse)],
+            then: vec![Op::get(&self.keys.leader), Op::get(&self.keys.pulse), Op::get(&heir)],
             ..Txn::default()
         };
         let seen = self.client.txn(look).await?;
         let pulse = seen.found(1).map_or(0, |pulse| pulse.written_at);
-        let deference = *self.deference.borrow();
+        let deference = match seen.found(2) {
+            Some(heir) if heir.value == claim.advertise.as_bytes() => Duration::ZERO,
+            Some(_) => *self.deference.borrow() + HEAD_START,
+            None => *self.deference.borrow(),
+        };
         let is_due = match seen.found(0) {
             Some(leader) if leader.value == claim.badge() => {
                 return Ok(Some(leader.written_at as u64));
@@ -114,6 +121,7 @@ impl Etcd {
                 Op::put(&self.keys.leader, claim.badge()),
                 Op::put(&self.keys.fence, claim.fence(0)),
                 Op::put(&self.keys.pulse, Vec::new()),
+                Op::delete(&heir),
             ];
             self.client.txn(Txn { when, then, ..Txn::default() }).await?;
         } else {
