@@ -88,12 +88,11 @@ impl FromRequest<Api> for JsonText {
     async fn from_request(request: Request, api: &Api) -> Answer<Self> {
         let (mut parts, body) = request.into_parts();
         let Tenant(tenant) = Tenant::from_request_parts(&mut parts, api).await?;
-        let bytes = body.size_hint().exact().unwrap_or(MAX_JSON_BYTES);
+        let bytes = body.size_hint().exact().unwrap_or(MAX_JSON_BYTES + 1);
         let Ok(mut body) = Incoming::from_request(Request::from_parts(parts, body), api).await;
         body.limit(MAX_JSON_BYTES, "a JSON body")?;
-        let (room, json) =
-            (api.intake.allowances.of(&tenant).transfers, body.take(MAX_JSON_BYTES as usize + 1));
-        let (json, memory) = room.receive(bytes, PARSED_GROWTH, json).await?;
+        let room = api.intake.allowances.of(&tenant).transfers;
+        let (json, memory) = room.receive(bytes, PARSED_GROWTH, &mut body).await?;
         Ok(Self(json, memory))
     }
 }

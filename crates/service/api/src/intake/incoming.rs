@@ -93,12 +93,23 @@ impl Incoming {
 
     /// The next `bytes` bytes, or fewer at the end.
     pub async fn take(&mut self, bytes: usize) -> Result<Bytes, ApiError> {
+        self.take_counting(bytes, |_| Ok(())).await
+    }
+
+    /// The same, with the length of each piece given to `count` before that is kept.
+    pub(super) async fn take_counting(
+        &mut self,
+        bytes: usize,
+        mut count: impl FnMut(usize) -> Result<(), ApiError>,
+    ) -> Result<Bytes, ApiError> {
         let expected = self.announced.map_or(bytes, |all| bytes.min(all as usize));
         let mut taken = BytesMut::with_capacity(expected);
         while taken.len() < bytes
             && let Some(mut piece) = self.next().await?
         {
-            taken.extend_from_slice(&piece.split_to(piece.len().min(bytes - taken.len())));
+            let part = piece.split_to(piece.len().min(bytes - taken.len()));
+            count(part.len())?;
+            taken.extend_from_slice(&part);
             self.put_back(piece);
         }
         Ok(taken.freeze())

@@ -4,8 +4,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::FutureExt;
+use shardproof_protocol::api::{ApiError, ErrorCode};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::unconstrained;
+
+use crate::intake::Incoming;
 
 /// What the smallest transfer counts as, so that there are at most 2,048 at once.
 const LEAST_BYTES: u64 = 64 << 10;
@@ -15,20 +18,25 @@ const RESERVED_BYTES: u32 = 4 << 20;
 /// All tenants' room of one kind. Each kind has its own, since a call may hold one and wait for another.
 pub struct Pool {
     all: Arc<Semaphore>,
+    /// As much again, for the parts of bodies that are still arriving.
+    arriving: Arc<Semaphore>,
     each: u64,
 }
 
 impl Pool {
     /// Of so many `bytes`. But a tenant and its spans always leave room for another.
     pub fn new(each: u64, bytes: u64) -> Self {
-        Self { all: Semaphore::new(bytes.max(3 * each) as usize).into(), each }
+        let [all, arriving] = [bytes.max(3 * each) as usize; 2].map(|it| Semaphore::new(it).into());
+        Self { all, arriving, each }
     }
 
     /// For one more tenant.
     pub fn share(&self) -> Memory {
-        let [own, reserved] =
-            [self.each as usize, RESERVED_BYTES as usize].map(|it| Semaphore::new(it).into());
-        Memory { most: self.each, own, reserved, pool: self.all.clone() }
+        let [own, reserved, parts] =
+            [self.each as usize, RESERVED_BYTES as usize, RESERVED_BYTES as usize]
+                .map(|it| Semaphore::new(it).into());
+        let arriving = [self.arriving.clone(), parts];
+        Memory { most: self.each, own, reserved, pool: self.all.clone(), arriving }
     }
 }
 
@@ -39,6 +47,8 @@ pub struct Memory {
     own: Arc<Semaphore>,
     reserved: Arc<Semaphore>,
     pool: Arc<Semaphore>,
+    /// That of the pool, and the tenant's reserve.
+    arriving: [Arc<Semaphore>; 2],
 }
 
 /// Some of that, until it is dropped.
@@ -56,16 +66,28 @@ impl Memory {
         [self.own_room(bytes).await, self.shared_room(bytes).await]
     }
 
-    /// For a `body` of at most so many `bytes`, which takes `growth` times its length. It counts in
-    /// the pool only once it is whole, or callers who trickle would keep all others waiting.
-    pub async fn receive<E>(
+    /// The next `bytes` of a `body`, which take `growth` times their length. Only those that have come
+    /// count against other tenants, or callers who trickle would keep all others waiting.
+    pub async fn receive(
         &self,
         bytes: u64,
         growth: u64,
-        body: impl Future<Output = Result<Bytes, E>>,
-    ) -> Result<(Bytes, Held), E> {
+        body: &mut Incoming,
+    ) -> Result<(Bytes, Held), ApiError> {
         let own = self.own_room(bytes * growth).await;
-        let body = body.await?;
+        let mut parts =
+            self.arriving.each_ref().map(|it| it.try_acquire_many(0).expect("it is never closed"));
+        // Half-sent bodies that waited for each other would never end, so one that has no room is refused.
+        let count = |length: usize| {
+            let mut rooms = self.arriving.iter().zip(&mut parts);
+            let found = rooms
+                .find_map(|(room, held)| Some((held, room.try_acquire_many(length as u32).ok()?)));
+            found.map(|(held, more)| held.merge(more)).ok_or_else(|| {
+                let message = "too many large bodies are arriving at once";
+                ApiError::new(ErrorCode::QueueFull, message).retry_after(1000)
+            })
+        };
+        let body = body.take_counting(bytes as usize, count).await?;
         let shared = self.shared_room(body.len() as u64 * growth).await;
         Ok((body, [own, shared]))
     }
@@ -106,13 +128,48 @@ fn a_thousand_tenants_fill_only_the_pool_and_keep_no_small_call_waiting() {
     assert!(alice.try_take(1 << 30).is_some());
 }
 
-#[test]
-fn bodies_that_never_end_keep_no_other_tenant_waiting() {
-    let pool = Pool::new(128 << 20, 0);
-    let tenants = Vec::from_iter((0..16).map(|_| pool.share()));
-    let never = std::future::pending::<Result<Bytes, ()>>;
-    let mut calls =
-        Vec::from_iter(tenants.iter().map(|it| it.receive(16 << 20, 8, never()).boxed()));
-    assert!(calls.iter_mut().all(|it| it.now_or_never().is_none()));
-    assert!(tenants[0].try_take(0).is_none() && pool.share().try_take(128 << 20).is_some());
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::intake::Pieces;
+
+    struct Stalling(Option<Bytes>);
+
+    #[async_trait::async_trait]
+    impl Pieces for Stalling {
+        async fn next(&mut self) -> Result<Option<Bytes>, ApiError> {
+            if self.0.is_none() { std::future::pending().await } else { Ok(self.0.take()) }
+        }
+    }
+
+    /// Of a body of so many `bytes`, only those that are `sent` ever come.
+    async fn receive(room: &Memory, bytes: u64, growth: u64, sent: usize) -> Result<(), ErrorCode> {
+        let mut body = Incoming::new(Stalling(Some(vec![0; sent].into())), Some(bytes));
+        room.receive(bytes, growth, &mut body).await.map(drop).map_err(|error| error.code)
+    }
+
+    #[test]
+    fn bodies_that_never_end_keep_no_other_tenant_waiting() {
+        let pool = Pool::new(128 << 20, 0);
+        let tenants = Vec::from_iter((0..16).map(|_| pool.share()));
+        let mut calls =
+            Vec::from_iter(tenants.iter().map(|it| receive(it, 16 << 20, 8, 0).boxed()));
+        assert!(calls.iter_mut().all(|it| it.now_or_never().is_none()));
+        assert!(tenants[0].try_take(0).is_none() && pool.share().try_take(128 << 20).is_some());
+    }
+
+    #[test]
+    fn half_sent_bodies_of_many_tenants_fill_only_the_pool_and_keep_no_small_one_out() {
+        let pool = Pool::new(8 << 20, 40 << 20);
+        let tenants = Vec::from_iter((0..30).map(|_| pool.share()));
+        let mut calls =
+            Vec::from_iter(tenants.iter().map(|it| receive(it, 8 << 20, 1, 5 << 20).boxed()));
+        calls.retain_mut(|it| it.now_or_never().is_none());
+        assert_eq!(calls.len(), 8);
+        let send =
+            |mib: usize| receive(&pool.share(), (mib << 20) as u64, 1, mib << 20).now_or_never();
+        assert_eq!([4, 5].map(send), [Some(Ok(())), Some(Err(ErrorCode::QueueFull))]);
+        calls.pop();
+        assert_eq!(send(5), Some(Ok(())));
+    }
 }
