@@ -1,6 +1,6 @@
 # Archived proofs and evidence can fill the bucket
 
-**Found by** an independent reading of the limits. It is still open.
+**Found by** an independent reading of the limits. It is fixed for skips and repeated statements, and open for new proofs and evidence.
 
 **How it shows.** These are single runs on one coordinator with embedded stores, on a busy machine. Its memory stayed under 200 MiB, and honest jobs went on.
 
@@ -12,6 +12,15 @@
 
 **Cause.** Proofs, receipts and evidence are kept for good, and no quota counts them.
 
+**Fix.** Skips and repeats cost their tenant nothing, and no fleet sets their pace. What the archive holds for them is now counted, in the record of the tenant's floor. Each counts as two copies of at least 4 KiB.
+Past `--storage-quota-mib`, further ones get `forbidden`. By default that takes 33 million. A new statement is never refused for it, nor is a repeated call, or the skip of a job that has passed a barrier.
+
+**Cost.** The floor's record gains a number at its end, which earlier versions ignore. They, and a restore that moves the floor, start the count again.
+
+**Why the rest has no bound.** Every proof is kept for good, so a bound on proofs must one day refuse an honest tenant. Each has a receipt, by which the operator can bill it.
+Every liar is named with evidence that is kept for good, and no worker can keep a newcomer out. With free keys a liar cannot be told from a newcomer until it has lied. So each new key gets a request, and each can earn a bundle.
+Any bound gives up one of those promises.
+
 | option, weighed and not built | why not |
 |---|---|
 | Count the archive in the quota | An honest tenant would then stop one day, and one with a small quota at the upgrade. Its first unpublished batch is let in beyond the quota, so that rule would have to go too. |
@@ -21,4 +30,4 @@
 
 The operator can revoke the tenant's token, or use `--market`.
 
-**Tests.** The last two of `cli/tests/api/exhaustion.rs` are expected to fail.
+**Tests.** `a_tenant_that_repeats_one_statement_cannot_fill_the_bucket` in `cli/tests/api/exhaustion.rs`. The two after it are expected to fail.

@@ -72,6 +72,7 @@ impl Ledger {
         if !matches!(&job.stage, Stage::Failed(it) if it.cause == Cause::CalculatorFailed)
             && let Some(proof) = self.earlier_proof(tenant, statement, prior)?
         {
+            self.check_workless(tenant)?;
             self.adopt(tenant, batch, job, proof);
             return Ok(());
         }
@@ -101,6 +102,9 @@ impl Ledger {
             Some(Stage::Failed(_)) | None => {
                 self.check_archive(tenant, batch)?;
                 let job = known.unwrap_or(JobRecord::blank(None, self.now, 0));
+                if job.effort.barriers_passed == 0 {
+                    self.check_workless(tenant)?;
+                }
                 self.conclude(tenant, batch, job, Stage::Skipped, Vec::new());
             }
         }

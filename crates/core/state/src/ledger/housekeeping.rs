@@ -11,13 +11,17 @@ use shardproof_writes::{MAX_WRITES, Write};
 
 use super::{Ledger, submission::OpenUpload};
 use crate::{
-    records::{Cause, Due, Shelf, Shelved, Stage, Statement, UploadRecord, encode, key, put},
+    records::{
+        Cause, Due, FloorRecord, Shelf, Shelved, Stage, Statement, UploadRecord, encode, key, put,
+    },
     spec::JobInputs,
     time::{SECOND, Time},
 };
 
 /// A change of leader gives a job back this much of its allowance, at most.
 pub const NOTING_PERIOD: Time = SECOND;
+/// No blob takes less than a block of a disk.
+const LEAST_BLOB_BYTES: u64 = 4 << 10;
 
 impl Ledger {
     /// To be called several times a second.
@@ -163,10 +167,14 @@ impl Ledger {
     pub fn archived(&mut self, name: &str, end: u64) {
         let tenant = self.tenant(name);
         let batches = Vec::from_iter(std::mem::replace(&mut tenant.floor, end)..end);
-        tenant.jobs = tenant.jobs.split_off(&end);
+        let archived = tenant.jobs.extract_if(..end, |_, _| true).map(|(_, job)| job);
+        let workless = archived.filter(|job| job.took_no_work());
+        let copies = workless.map(|job| 2 * LEAST_BLOB_BYTES.max(encode(&job).len() as u64));
+        tenant.workless_bytes += copies.sum::<u64>();
+        let workless_bytes = tenant.workless_bytes;
         for batches in batches.chunks(MAX_WRITES - 1) {
             let deletes = batches.iter().map(|&batch| Write::Delete(key::job(name, batch)));
-            let floor = batches[0] + batches.len() as u64;
+            let floor = FloorRecord { batch: batches[0] + batches.len() as u64, workless_bytes };
             self.commit(deletes.chain([put(key::floor(name), &floor)]).collect());
         }
         if self.is_final(name, self.next_batch(name)) {

@@ -69,12 +69,22 @@ pub struct Limits {
     pub storage_quota_mib: u32,
     /// Published batches of one tenant, and receipts, that stay out of the archive.
     pub recent_batches: u64,
+    /// The coordinator's memory, which all tenants share.
+    pub machine_bytes: u64,
 }
 
 impl Default for Limits {
     fn default() -> Self {
         let (deadline, upload_expiry, storage_quota_mib) = (6 * 3600, 900, 256 << 10);
-        Self { deadline, upload_expiry, queue_limit: 64, storage_quota_mib, recent_batches: 16 }
+        let (queue_limit, recent_batches, machine_bytes) = (64, 16, 64 << 30);
+        Self {
+            deadline,
+            upload_expiry,
+            queue_limit,
+            storage_quota_mib,
+            recent_batches,
+            machine_bytes,
+        }
     }
 }
 

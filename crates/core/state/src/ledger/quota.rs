@@ -12,7 +12,7 @@ use shardproof_protocol::Id;
 use shardproof_protocol::api::{ApiError, ErrorCode, spans_of};
 use shardproof_prover::{Cut, CutKey, Price};
 
-use super::Ledger;
+use super::{Ledger, spans::is_spans, tenant::Tenant};
 use crate::{
     records::{JobRecord, Statement},
     time::SECOND,
@@ -36,6 +36,8 @@ pub struct Unpaid {
 }
 /// Every leader holds the cut key of every circuit.
 const HELD_BYTES_PER_TENANT: u64 = 128 << 20;
+/// A tenant has so much of that whatever the others hold.
+const RESERVED_BYTES_PER_TENANT: u64 = 4 << 20;
 /// The leader holds the name of each slice of each upload and unproved witness, several times over.
 const SLICES_PER_TENANT: usize = 1 << 20;
 /// It holds their public inputs too, and so many count as one slice.
@@ -94,6 +96,9 @@ impl Ledger {
             );
             return Err(ApiError::new(ErrorCode::Forbidden, message));
         }
+        if held > RESERVED_BYTES_PER_TENANT {
+            self.check_held_by_all(size.held)?;
+        }
         if unfinished.is_some_and(is_counted) {
             return Ok(());
         }
@@ -101,6 +106,20 @@ impl Ledger {
         let more = size.stored.saturating_sub(counted);
         let code = self.code_without_room(tenant, size.stored);
         self.check_storage(tenant, "this circuit's keys", more, code)
+    }
+
+    /// Cut keys that did not fit would kill one leader after another.
+    fn check_held_by_all(&self, more: u64) -> Result<(), ApiError> {
+        let most = (self.limits.machine_bytes / 4).max(3 * HELD_BYTES_PER_TENANT);
+        if more + self.circuits.values().map(|it| it.size.held).sum::<u64>() <= most {
+            return Ok(());
+        }
+        let message = format!(
+            "all tenants' circuits would take over {} MiB of the leader's memory: use larger \
+             chunks, retire a circuit, or ask the operator for larger coordinators",
+            most >> 20
+        );
+        Err(ApiError::new(ErrorCode::Forbidden, message))
     }
 
     /// For keys or a calculator.
@@ -183,6 +202,21 @@ impl Ledger {
             return Err(ApiError::new(ErrorCode::QueueFull, message).retry_after(500));
         }
         Ok(())
+    }
+
+    /// For a skip, or a batch that would take another's proof. Those are archived for good, like real
+    /// proofs. But no receipt bills them, and no fleet sets their pace, so they have a quota of their own.
+    pub(super) fn check_workless(&self, name: &str) -> Result<(), ApiError> {
+        let is_full = |tenant: &Tenant| tenant.workless_bytes > self.quota();
+        if is_spans(name) || !self.tenants.get(name).is_some_and(is_full) {
+            return Ok(());
+        }
+        let message = format!(
+            "the tenant's skipped batches and repeated statements take over {} MiB of the archive: \
+             send a new statement, or ask the operator for a larger --storage-quota-mib",
+            self.limits.storage_quota_mib
+        );
+        Err(ApiError::new(ErrorCode::Forbidden, message))
     }
 
     /// Whether the tenant's new jobs stay queued with no run, and so with no journal. Cancelling and

@@ -340,6 +340,9 @@ impl Ledger {
             Some((Stage::Failed(_), _)) | None if !may_adopt => Ok(false),
             Some((Stage::Failed(_), _)) | None => {
                 let proof = self.earlier_proof(tenant, statement, prior)?;
+                if proof.is_some() || self.live_twin(tenant, statement).is_some() {
+                    self.check_workless(tenant)?;
+                }
                 let job = JobRecord::blank(Some(statement), self.now, allowance);
                 Ok(proof.map(|proof| self.adopt(tenant, batch, job, proof)).is_some())
             }

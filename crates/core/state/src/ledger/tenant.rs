@@ -45,6 +45,8 @@ pub struct Tenant {
     pub refused: Option<(u64, Statement)>,
     /// The first batch that is not archived.
     pub floor: u64,
+    /// What the archive holds for its skips, and for its repeats of a statement.
+    pub workless_bytes: u64,
     /// The first batch that is neither published nor skipped.
     pub next_batch: u64,
     pub unreadable: Option<String>,
@@ -62,6 +64,7 @@ impl Tenant {
             spanning,
             resent,
             floor,
+            workless_bytes,
             time_left,
             unreadable,
         } = records;
@@ -89,6 +92,7 @@ impl Tenant {
             uncopied: None,
             refused: None,
             floor,
+            workless_bytes,
             next_batch: floor,
             unreadable,
         };

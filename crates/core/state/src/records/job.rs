@@ -217,6 +217,16 @@ pub struct JobRecord {
     pub inputs: Option<Digest>,
 }
 
+/// How far a tenant's batches are archived. A restore may write only the number.
+#[derive(Serialize, Deserialize)]
+pub struct FloorRecord {
+    /// The first that is not.
+    pub batch: u64,
+    /// What the archive holds for those that [took no work](JobRecord::took_no_work).
+    #[serde(deserialize_with = "none_at_the_end")]
+    pub workless_bytes: u64,
+}
+
 impl JobRecord {
     /// A record for the caller to give a stage.
     pub fn blank(statement: Option<Statement>, now: Time, allowance: Time) -> Self {
@@ -243,6 +253,11 @@ impl JobRecord {
     /// Whether it is proved, skipped or spanned.
     pub fn is_final(&self) -> bool {
         matches!(self.stage, Stage::Proved(_) | Stage::Skipped | Stage::Spanned(_))
+    }
+
+    /// Whether it was skipped, or took another batch's proof, before it had passed a barrier.
+    pub fn took_no_work(&self) -> bool {
+        matches!(self.stage, Stage::Proved(_) | Stage::Skipped) && self.effort.barriers_passed == 0
     }
 
     /// Its run, if it is live.

@@ -9,8 +9,8 @@ use shardproof_protocol::{Address, Id};
 use shardproof_writes::REBUILT;
 
 use super::{
-    CalculatorRecord, CircuitLife, Convict, Cut, DoubtRecord, EntryRecord, FeedHead, JobRecord,
-    Journal, KeptRecord, Resent, SpanningRecord, Stored, UploadRecord, Verdicts, decode,
+    CalculatorRecord, CircuitLife, Convict, Cut, DoubtRecord, EntryRecord, FeedHead, FloorRecord,
+    JobRecord, Journal, KeptRecord, Resent, SpanningRecord, Stored, UploadRecord, Verdicts, decode,
 };
 use crate::time::Time;
 
@@ -35,6 +35,8 @@ pub struct TenantRecords {
     pub resent: Resent,
     /// Its first batch that is not archived.
     pub floor: u64,
+    /// As in a [`FloorRecord`].
+    pub workless_bytes: u64,
     /// For live runs, as last noted.
     pub time_left: BTreeMap<Id, Time>,
     /// A key of this tenant's that cannot be read. Any batch might then be anything, so `jobs` is empty.
@@ -214,7 +216,11 @@ impl Records {
             }
             ["spanning", tenant] => self.tenant(tenant).spanning = decode(value)?,
             ["resent", tenant] => self.tenant(tenant).resent = decode(value)?,
-            ["floor", tenant] => self.tenant(tenant).floor = decode(value)?,
+            ["floor", tenant] => {
+                let tenant = self.tenant(tenant);
+                FloorRecord { batch: tenant.floor, workless_bytes: tenant.workless_bytes } =
+                    decode(value)?;
+            }
             ["time-left", tenant] => self.tenant(tenant).time_left = decode(value)?,
             // Keys come in order, so the latest stays.
             ["revoked", worker, expires] => {

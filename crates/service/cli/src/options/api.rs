@@ -76,7 +76,7 @@ struct IntakeOptions {
 
 impl From<IntakeOptions> for IntakeConfig {
     fn from(options: IntakeOptions) -> Self {
-        let machine_bytes = crate::commands::worker::machine_memory().unwrap_or(64 << 30);
+        let machine_bytes = super::machine_bytes();
         let half_mib = (machine_bytes >> 21).min(8192) as u32;
         Self {
             srs: options.srs,

@@ -103,27 +103,42 @@ fn bytes_in(folder: &std::path::Path) -> u64 {
     std::fs::read_dir(folder).into_iter().flatten().flatten().map(size).sum()
 }
 
-/// Submits these statements under a quota of 1 MiB. Returns whether the folder passed three.
+/// Submits these statements under a quota of 1 MiB. Returns whether the folder passed three, or
+/// else the first batch that was refused, and why.
 async fn outgrows_the_quota(
     service: &Service,
     folder: &str,
     statements: impl Iterator<Item = u64>,
-) -> bool {
+) -> Result<bool, (u64, String)> {
     for (batch, statement) in (0..).zip(statements) {
-        service.submit(batch, statement).await.unwrap();
+        service.submit(batch, statement).await.map_err(|why| (batch, why.to_string()))?;
         service.settled(batch).await;
         if bytes_in(&service.disk(folder)) > 3 << 20 {
-            return true;
+            return Ok(true);
         }
     }
-    false
+    Ok(false)
+}
+
+#[tokio::test]
+async fn a_tenant_that_repeats_one_statement_cannot_fill_the_bucket() {
+    let service = Service::start(Shape { flags: "--storage-quota-mib 1", ..SMALL }).await;
+    let fills = outgrows_the_quota(&service, "blobs/archive", std::iter::repeat_n(0, 3000)).await;
+    let (batch, refusal) = fills.unwrap_err();
+    assert!(refusal.contains("repeated statements"), "{refusal}");
+    service.cluster.coordinators[0].process.restart().unwrap();
+    service.submit(batch - 1, 0).await.unwrap();
+    let refusal = service.alice.skip(batch).await.unwrap_err().to_string();
+    assert!(refusal.contains("skipped batches"), "{refusal}");
+    service.submit(batch, 1).await.unwrap();
+    service.proved(batch, 1).await;
 }
 
 #[tokio::test]
 #[should_panic(expected = "known issue")]
-async fn a_tenant_that_repeats_one_statement_cannot_fill_the_bucket() {
+async fn nor_can_one_that_has_new_statements_proved() {
     let service = Service::start(Shape { flags: "--storage-quota-mib 1", ..SMALL }).await;
-    let fills = outgrows_the_quota(&service, "blobs/archive", std::iter::repeat_n(0, 3000)).await;
+    let fills = outgrows_the_quota(&service, "blobs/archive", 0..3000).await.unwrap();
     assert!(!fills, "known issue: its archive has no bound");
 }
 
@@ -134,6 +149,6 @@ async fn nor_can_strangers_who_sign_junk_under_open_admission() {
         Service::start(Shape { flags: "--storage-quota-mib 1", log_chunk: 9, ..SMALL }).await;
     let swarm = ["--swarm", "throwaway", "--members", "4"].map(String::from);
     service.cluster.fleet.add(vec![shardproof_lab::cluster::Role::Rogue(swarm.into())]).unwrap();
-    let fills = outgrows_the_quota(&service, "blobs/evidence", 0..1000).await;
+    let fills = outgrows_the_quota(&service, "blobs/evidence", 0..1000).await.unwrap();
     assert!(!fills, "known issue: the evidence against them has no bound");
 }

@@ -6,7 +6,9 @@ use shardproof_circuit::{Digest, generate::Kind};
 use shardproof_coordinator::{
     Policy,
     core::Core,
-    ledger::{KeySize, Limits, Unpaid},
+    keys::SliceRef,
+    ledger::{KeySize, Ledger, Limits, Prior, Unpaid},
+    records::Statement,
 };
 use shardproof_protocol::Id;
 use shardproof_protocol::api::{ApiError, CircuitInfo, ErrorCode};
@@ -98,6 +100,41 @@ fn a_tenants_cut_keys_are_bounded_in_the_leaders_memory() {
 }
 
 #[test]
+fn so_are_those_of_all_tenants_and_a_small_circuit_still_fits() {
+    let cut = Fixture::generated(Kind::Random, 64, 0, 6);
+    let limits = Limits { machine_bytes: 4 << 30, ..Limits::default() };
+    let mut core = core_with(Policy { limits, ..Policy::default() }, &cut);
+    let chunks = vec![cut.key.chunks[0].clone(); 8192];
+    let key = Arc::new(CutKey { gates: 1 << 19, chunks, ..(*cut.key).clone() });
+    let mut add = |tenant: u64, key: &Arc<CutKey>| {
+        let id = Digest::of(&tenant.to_be_bytes());
+        core.ledger(|l| l.add_circuit(&format!("t{tenant}"), id, id, key.clone()))
+    };
+    let added = (0..2000).take_while(|&tenant| add(tenant, &key).is_ok()).count() as u64;
+    assert_eq!(added, (1 << 30) / KeySize::from(Cut::of(&key)).held);
+    add(added, &huge().key).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn the_slices_that_all_tenants_may_name_fit_the_leaders_memory() {
+    let cut = Fixture::generated(Kind::Random, 64, 0, 6);
+    let limits = Limits { machine_bytes: 1 << 30, ..Limits::default() };
+    let mut ledger = Ledger::recover(0, limits, [0; 32], Default::default(), [].into());
+    let chunks = vec![cut.key.chunks[0].clone(); 8192];
+    let key = Arc::new(CutKey { gates: 1 << 19, chunks, ..(*cut.key).clone() });
+    let (statement, mut opened) = (Statement::new(CIRCUIT, 1, &cut.public), 0);
+    for tenant in (0..40).map(|number| format!("t{number}")) {
+        ledger.add_circuit(&tenant, CIRCUIT, CIRCUIT, key.clone()).unwrap();
+        let prior = Prior::default();
+        let open = |batch| ledger.open(&tenant, batch, statement, cut.public.clone(), None, &prior);
+        opened += (0..64).flat_map(open).count();
+    }
+    let bytes = opened * 8192 * size_of::<SliceRef>();
+    assert!(bytes < 1 << 30, "known issue: their names may take {bytes} bytes");
+}
+
+#[test]
 fn keys_count_from_before_the_first_is_stored_and_nothing_takes_their_room() {
     let (cut, limits) = (huge(), Limits { storage_quota_mib: 20 << 10, ..Limits::default() });
     let mut core = core_with(Policy { limits, ..Policy::default() }, &cut);
@@ -165,6 +202,15 @@ fn the_first_unpublished_batch_is_let_in_however_far_the_receipts_of_proofs_lag(
     core.ledger(|l| l.hold_back([("tenant".into(), Unpaid { runs: 1000, unproved: 0 })].into()));
     assert_eq!(try_open(&mut core, &cut, 1).unwrap_err().code, ErrorCode::QueueFull);
     submit(&mut core, &cut, 0);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn no_batch_waits_for_the_audits_of_earlier_ones() {
+    let (mut core, cut) = core_with_a_circuit();
+    open(&mut core, &cut, 1);
+    core.ledger(|l| l.hold_back([("tenant".into(), Unpaid { runs: 256, unproved: 0 })].into()));
+    assert!(try_open(&mut core, &cut, 2).is_ok(), "known issue: it is refused");
 }
 
 /// Opens an upload, is told that a slice of it is durable, and skips its batch.
