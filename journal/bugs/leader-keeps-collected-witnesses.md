@@ -13,6 +13,6 @@ These are the leader's resident MiB on the embedded stores, with two workers and
 | dd873cc9 | 87 | 101 | 126 | 152 |
 | with the fix | 81 | 85 | 85 | 86 |
 
-The soak itself has not been run since.
+The soak [has passed since](soak-takes-load-for-leaks.md).
 
 **Test.** `a_collected_witness_leaves_the_leaders_memory` in the coordinator's `collector.rs`.

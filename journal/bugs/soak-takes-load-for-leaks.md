@@ -28,11 +28,22 @@ So the only threads that pass are those that are idle under load and end by them
 
 The leaks were planted with a preloaded library, and those two runs rested for only 90 s. The first of them is the kind that the withdrawn rule passed.
 
+**The default soak passes on 0ea461ea,** unchanged: [all 2,880 proofs verified, and nothing grew](../../results/soak-0ea461e.json). The machine's other load was between 30 and 170, and the service fell up to 42 jobs behind.
+The run before it had failed on memory, uploads and open files. All three follow the jobs that are under way, and return when those have ended:
+
+| | correlation with that backlog | highest | median with no backlog, by quarter |
+|---|---:|---:|---|
+| uploads, MiB | 0.98 | 111 | 7, 7, 7, 7 |
+| the leader's open files | 0.80 | 178 | 87, 89, 111, 98 |
+| the leader's memory, MiB | 0.78 | 241 | 114, 117, 153, 134 |
+
+The second quarter had some of that load, which raises the mark for the last. So a run on a quiet machine would say more.
+
 **Still open.**
 
 - The soak at 2^18 gates has not been run under the new rule.
 - A short-lived worker's memory still follows the load. So may etcd's threads, which went from 14 to 20 in one of the short runs, as the machine's load passed 150.
 - The run of 25 minutes **failed on the leader's memory**, 176 → 261 MiB. It rose steadily from 50 to about 240 MiB over the first 1,050 jobs, and then stayed between 240 and 265.
-  The machine's load was between 50 and 270. We did not find what filled, or whether it stays level.
+  The machine's load was between 50 and 270. That was [its cache of packs](leader-keeps-collected-witnesses.md), which is fixed.
 
 **Test.** `scripts/soak --gates 2^18 --rate 0.5`, which takes over 40 minutes and is not part of CI.
