@@ -282,3 +282,20 @@ fn a_third_of_a_shared_fleet_cannot_hold_jobs_by_using_up_their_budget_of_hedges
         assert!(rig.sent.len() <= needed + needed / 10, "{} for {needed}", rig.sent.len());
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn proven_workers_that_were_all_slow_keep_no_request_from_an_idle_stranger() {
+    let mut rig = Rig::warm(Tuning::default(), 4, 4);
+    (0..4).for_each(|it| rig.hand(it).slowness = 20);
+    rig.prove(0);
+    rig.wait(2 * SECOND);
+    (0..4).for_each(|it| rig.hand(it).habit = Habit::Sits);
+    rig.submit("north", 1);
+    rig.wait(10 * MILLISECOND);
+    let joined = rig.now;
+    rig.join(99, Habit::Answers);
+    rig.wait(10 * SECOND);
+    let wait = rig.sent.iter().find(|it| it.worker == address(99)).unwrap().at - joined;
+    assert!(wait < SECOND, "known issue: it was asked after {wait} µs");
+}

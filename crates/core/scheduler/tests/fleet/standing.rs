@@ -110,3 +110,17 @@ fn verified_work_is_forgotten_once_its_worker_has_long_been_gone() {
     assert_eq!(forgotten_by_a_proof_at(RETENTION + SECOND), [never_returns]);
     assert_eq!(forgotten_by_a_proof_at(2 * RETENTION), [leaves]);
 }
+
+#[test]
+fn a_newcomer_keeps_its_place_through_floods_of_junk_that_hold_all_strangers_back() {
+    let mut rig = Rig::warm(Tuning::default(), 8, 4);
+    rig.scheduler.hold_strangers(true);
+    rig.join(99, Habit::Answers);
+    rig.wait(SECOND);
+    (100..400).for_each(|number| _ = rig.join(number, Habit::SitsPolitely));
+    rig.prove(0);
+    assert_eq!(rig.shares(|_| true).len(), 4);
+    rig.scheduler.hold_strangers(false);
+    rig.prove(1);
+    assert!(rig.shares(|_| true).contains_key(&address(99)));
+}
