@@ -29,6 +29,8 @@ abstract contract Openings is Curve {
         uint256 commitmentsEnd;
         /// Where its opening starts, which is of the right length, and otherwise unchecked.
         uint256 opening;
+        /// P, for functions that use it often. `viaIR` would put the 32 bytes of `MODULUS` at each use.
+        uint256 modulus;
     }
 
     /// e(left + generator·G + Σ keyWeights_k·C_k, H) = Π e(right_i, T_i),
@@ -48,7 +50,12 @@ abstract contract Openings is Curve {
     /// Malformed input gives false. Proofs are malleable: never use one as an identifier.
     function verify(bytes calldata proof, uint256[] calldata publicInputs) external view returns (bool) {
         Equation memory equation = emptyEquation();
-        return addProof(equation, proof, publicInputs, 1) && holds(equation, verifyingKey());
+        uint256 one;
+        assembly ("memory-safe") {
+            // For a constant, `viaIR` would make a second copy of `addProof`.
+            one := gt(calldatasize(), 0)
+        }
+        return addProof(equation, proof, publicInputs, one) && holds(equation, verifyingKey());
     }
 
     /// Whether there is at least one proof, and `verify` would accept each with its own inputs.
@@ -92,8 +99,9 @@ abstract contract Openings is Curve {
         returns (bool)
     {
         Claim memory claimed;
+        claimed.modulus = MODULUS;
         if (!claim(claimed, proof, publicInputs) || !addOpening(equation, claimed, by)) return false;
-        addColumns(equation.left, equation.keyWeights, claimed.commitments, claimed.commitmentsEnd, claimed.lambda, by);
+        addColumns(equation.left, equation.keyWeights, claimed.commitments, claimed.commitmentsEnd, claimed.lambda, by, claimed.modulus);
         return true;
     }
 
@@ -104,10 +112,10 @@ abstract contract Openings is Curve {
         uint256 offset,
         uint256 end,
         uint256 lambda,
-        uint256 weight
+        uint256 weight,
+        uint256 p
     ) private view {
         bool done = true;
-        uint256 p = MODULUS;
         assembly ("memory-safe") {
             for { let k := 0 } lt(k, KEY_COLUMNS) { k := add(k, 1) } { // unrolled
                 let slot := add(keyWeights, mul(k, 32))

@@ -30,8 +30,8 @@ abstract contract Powers is Openings {
             uint256 offset = claimed.opening;
             Drawn memory c = draw(claimed.state, offset);
             if (c.zeta == 0 || !arePoints(offset + FOLD, offset + OPENING_BYTES)) return false;
-            if (!balances(claimed, c) || !addValues(equation, c, by, offset)) return false;
-            addPoints(equation.left, offset, c, by);
+            if (!balances(claimed, c) || !addValues(equation, c, by, offset, claimed.modulus)) return false;
+            addPoints(equation.left, offset, c, by, claimed.modulus);
             return true;
         }
     }
@@ -49,9 +49,9 @@ abstract contract Powers is Openings {
     /// The equation of scalars, times ζ^(m + b + 1). It also finds ζ^b.
     function balances(Claim memory claimed, Drawn memory c) private pure returns (bool) {
         unchecked {
-            (uint256 offset, uint256 zeta, uint256 p) = (claimed.opening, c.zeta, MODULUS);
-            (uint256 sum, uint256 toM) = foldTerms(offset, c.kappa, claimed.point, c.xi, zeta);
-            (uint256 rest, uint256 toB) = remainderTerms(offset, claimed.point, zeta);
+            (uint256 offset, uint256 zeta, uint256 p) = (claimed.opening, c.zeta, claimed.modulus);
+            (uint256 sum, uint256 toM) = foldTerms(offset, c.kappa, claimed.point, c.xi, zeta, p);
+            (uint256 rest, uint256 toB) = remainderTerms(offset, claimed.point, zeta, p);
             rest += mulmod(mulmod(2 * c.kappa, claimed.value, p), p - toB, p);
             assembly ("memory-safe") {
                 // ζ²·S₊ + S₋
@@ -69,12 +69,11 @@ abstract contract Powers is Openings {
     // These loops must not be unrolled: with `viaIR`, the compiler then runs out of memory.
 
     /// ζ^m·(F₊·K(1/ζ) + F₋·K(ζ)), and ζ^m.
-    function foldTerms(uint256 offset, uint256 kappa, uint256[] memory point, uint256 xi, uint256 zeta)
+    function foldTerms(uint256 offset, uint256 kappa, uint256[] memory point, uint256 xi, uint256 zeta, uint256 p)
         private
         pure
         returns (uint256 up, uint256 power)
     {
-        uint256 p = MODULUS;
         assembly ("memory-safe") {
             power := zeta
             up := kappa
@@ -97,12 +96,11 @@ abstract contract Powers is Openings {
     }
 
     /// ζ^b·(g₊·E_hi(1/ζ) + g₋·E_hi(ζ)), and ζ^b.
-    function remainderTerms(uint256 offset, uint256[] memory point, uint256 zeta)
+    function remainderTerms(uint256 offset, uint256[] memory point, uint256 zeta, uint256 p)
         private
         pure
         returns (uint256 up, uint256 power)
     {
-        uint256 p = MODULUS;
         assembly ("memory-safe") {
             power := zeta
             up := 1
@@ -124,12 +122,12 @@ abstract contract Powers is Openings {
     // The division has the weight `by`, and the openings at ζ and 1/ζ have ω·ζ and ω²·ζ times that.
 
     /// The multiples of the generator. False if one of the six values is not a scalar.
-    function addValues(Equation memory equation, Drawn memory c, uint256 by, uint256 offset)
+    function addValues(Equation memory equation, Drawn memory c, uint256 by, uint256 offset, uint256 p)
         private
         pure
         returns (bool reduced)
     {
-        (uint256 toB, uint256 up, uint256 down, uint256 nu, uint256 p) = (c.zetaToB, 0, 0, c.nu, MODULUS);
+        (uint256 toB, uint256 up, uint256 down, uint256 nu) = (c.zetaToB, 0, 0, c.nu);
         assembly ("memory-safe") {
             function three(from, x, m) -> sum, all {
                 let g := calldataload(from)
@@ -151,9 +149,9 @@ abstract contract Powers is Openings {
         }
     }
 
-    function addPoints(uint256 left, uint256 offset, Drawn memory c, uint256 by) private view {
+    function addPoints(uint256 left, uint256 offset, Drawn memory c, uint256 by, uint256 p) private view {
         unchecked {
-            (uint256 p, uint256 nu) = (MODULUS, c.nu);
+            uint256 nu = c.nu;
             addMultiple(left, offset + QUOTIENT, mulmod(by, c.xi, p));
             addMultiple(left + 2 * PAIR_BYTES, offset + QUOTIENT, by);
             uint256 up = mulmod(by, c.omega, p);

@@ -98,18 +98,19 @@ abstract contract ShardproofVerifier is Openings {
             uint256 length = claimed.opening - start;
             (claimed.state, claimed.lambda) = absorb(claimed.state, start, length);
             bool reduced;
-            (claimed.value, reduced) = mix(start, claimed.opening, claimed.lambda);
+            (claimed.value, reduced) = mix(start, claimed.opening, claimed.lambda, claimed.modulus);
             if (!reduced) return row;
-            row = new uint256[](length / 32);
             assembly ("memory-safe") {
+                row := mload(0x40)
+                mstore(0x40, add(add(row, 32), length))
+                mstore(row, shr(5, length))
                 calldatacopy(add(row, 32), start, length)
             }
         }
     }
 
     /// Σ λ^k·v_k over the evals from `start` to `end`, and whether they are all below P.
-    function mix(uint256 start, uint256 end, uint256 lambda) private pure returns (uint256 sum, bool reduced) {
-        uint256 p = MODULUS;
+    function mix(uint256 start, uint256 end, uint256 lambda, uint256 p) private pure returns (uint256 sum, bool reduced) {
         assembly ("memory-safe") {
             reduced := 1
             for { start := add(start, shl(5, KEY_COLUMNS)) } lt(start, end) {} {
@@ -128,6 +129,8 @@ abstract contract ShardproofVerifier is Openings {
     /// Section 6, on evals that are reduced. It returns the gates, mixed by θ, and leaves the rest in `c`.
     function constrain(Reading memory c, uint256[] memory row, uint256 theta) internal view returns (uint256 gates) {
         unchecked {
+            // There is always a witness. But `viaIR` inlines a function that has one caller, and would run out of stack.
+            if (c.witnesses == 0) return wiring(c, evaluate(row, theta), theta, theta, theta);
             c.power = 1;
             for (uint256 g = 0; g < GATES; g++) {
                 c.power = mulmod(c.power, c.alpha, P);

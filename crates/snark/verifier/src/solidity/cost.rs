@@ -8,6 +8,7 @@
 use super::parts::Parts;
 use super::relation::compiled_bytes;
 use super::shape::MOST_UNROLLED;
+use super::statements::Statements;
 use crate::encoding::SCALAR_BYTES;
 use crate::opening::OpeningKey;
 use crate::{Proof, Relation, Stacking, VerifyingKey};
@@ -67,20 +68,22 @@ impl ContractForm {
         let Some(layout) = stacking.layout(&key.relation, key.log_slots) else { return 0 };
         let (relation, rounds) = (&key.relation, usize::from(key.log_rows + stacking.log_slots()));
         let opening = match key.opening {
-            OpeningKey::Pst(_) => 103_000 + 42_120 * rounds,
-            OpeningKey::Powers(_) => 237_500 + 1_070 * rounds,
+            OpeningKey::Pst(_) => 104_000 + 42_120 * rounds,
+            OpeningKey::Powers(_) => 238_500 + 1_070 * rounds,
         };
         let (in_key, lookups) = (layout.key().len(), relation.lookups().len());
-        let columns = 6_810 * in_key + 6_000 * (layout.width() - in_key);
+        let columns = 6_550 * in_key + 6_770 * (layout.width() - in_key);
 
         let entries = relation.table().map_or(0, |table| (lookups + 1) * (1 + table.tuple.len()));
         let (loading, polynomials) = match self {
-            Self::Whole => (0, compiled_bytes(relation) * 7 / 2),
+            Self::Whole => (0, Statements::of(relation).gas(9)),
             Self::Split => Parts::of(key).gas(relation),
         };
         let witness = polynomials
-            + 430 * (relation.gates().len() + entries + lookups)
-            + 950 * relation.columns().wired;
+            + 185 * relation.gates().len()
+            + 110 * entries
+            + 600 * lookups
+            + 480 * relation.columns().wired;
 
         let inputs = usize::from(stacking.witnesses) * key.public_inputs;
         let reads = match key.log_slots {
@@ -111,7 +114,7 @@ impl Parts {
         let calls = self.relation.len() * (300 + 3 * frame + memory(frame));
         (
             2_770 * self.count() + 3 * key_words + memory(key_words.max(frame)),
-            calls + 3 * frame + 32 * relation.polynomials().nodes().len(),
+            calls + 3 * frame + Statements::of(relation).gas(6),
         )
     }
 }

@@ -16,9 +16,15 @@ pub(super) fn evaluate(relation: &Relation) -> String {
         r#"
     function evaluate(uint256[] memory row, uint256 firstCell) internal pure override returns (uint256[] memory values) {{
         values = new uint256[]({count});
+        uint256 p = MODULUS;
         assembly ("memory-safe") {{
-            let p := P
-            let cells := add(row, shl(5, firstCell))
+            // The address is 0, but hides these values from `viaIR`, which would work them out again at
+            // each use. And if it knew that `stored` is `shared`, it would keep every result on the stack.
+            let stored := mload(0x40)
+            mstore(iszero(row), p)
+            p := mload(0)
+            mstore(iszero(row), add(row, shl(5, firstCell)))
+            let cells := mload(0)
             let shared := mload(0x40){polynomials}
         }}
     }}
@@ -43,7 +49,7 @@ pub(super) fn compiled_bytes(relation: &Relation) -> usize {
 fn yul(statements: &Statements) -> String {
     let line = |Statement { slot, term, name }: &Statement| {
         let comment = name.map(|name| format!(" // {name:?}")).unwrap_or_default();
-        format!("{LINE}mstore({}, {}){comment}", address(*slot), expression(term))
+        format!("{LINE}mstore({}, {}){comment}", address(*slot, "shared"), expression(term))
     };
     statements.list.iter().map(line).collect()
 }
@@ -51,7 +57,7 @@ fn yul(statements: &Statements) -> String {
 fn expression(term: &Term) -> String {
     match term {
         Term::Constant(value) => value.to_string(),
-        Term::Load(slot) => format!("mload({})", address(*slot)),
+        Term::Load(slot) => format!("mload({})", address(*slot, "stored")),
         Term::Of(operation, operands) => match (operation, operands.each_ref().map(expression)) {
             (Operation::Add, [a, b]) => format!("addmod({a}, {b}, p)"),
             (Operation::Sub, [a, b]) => format!("addmod({a}, sub(p, {b}), p)"),
@@ -60,12 +66,12 @@ fn expression(term: &Term) -> String {
     }
 }
 
-fn address(slot: Slot) -> String {
+fn address(slot: Slot, shared: &str) -> String {
     let (array, index) = match slot {
         Slot::Value(index) => ("values", index),
         Slot::Fixed(index) => ("row", index),
         Slot::Cell(index) => ("cells", index),
-        Slot::Shared(index) => ("shared", index),
+        Slot::Shared(index) => (shared, index),
     };
     format!("add({array}, {})", SCALAR_BYTES * (index + 1))
 }

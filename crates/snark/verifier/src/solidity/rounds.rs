@@ -33,6 +33,9 @@ pub(super) fn function(key: &VerifyingKey) -> String {
         (eqZR, holds, sum) = (1, true, first);
         uint256 p = MODULUS;
         assembly ("memory-safe") {{
+            // The address is 0, but hides the modulus from `viaIR`, which would put its 32 bytes at each use.
+            mstore(iszero(point), p)
+            p := mload(0)
             // The state that gives z stays at 0, and the one that moves on is in `scratch`.
             let scratch := mload(0x40)
             let message := add(scratch, 32)

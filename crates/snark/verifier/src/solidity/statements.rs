@@ -38,6 +38,19 @@ pub(super) enum Term {
     Of(Operation, Box<[Term; 2]>),
 }
 
+impl Term {
+    fn gas(&self, access: usize) -> usize {
+        match self {
+            Self::Constant(_) => 3,
+            Self::Load(_) => access,
+            Self::Of(operation, operands) => {
+                let own = if let Operation::Sub = operation { 17 } else { 11 };
+                own + operands[0].gas(access) + operands[1].gas(access)
+            }
+        }
+    }
+}
+
 /// Stores a term. A value has the name of its gate or lookup.
 pub(super) struct Statement<'a> {
     pub slot: Slot,
@@ -93,6 +106,11 @@ impl<'a> Statements<'a> {
             Some(Statement { slot: Slot::Value(index), term, name: Some(name) })
         }));
         Self { values: outputs.len(), shared, list }
+    }
+
+    /// What they take to run, if reading or writing a slot takes `access`.
+    pub fn gas(&self, access: usize) -> usize {
+        self.list.iter().map(|it| it.term.gas(access) + access).sum()
     }
 }
 

@@ -13,6 +13,7 @@ use shardproof_verifier::{ContractForm, Fr, MAX_TRANSACTION_GAS, solidity_verifi
 
 use crate::chain::Chain;
 use crate::large::{dense, deploy_parts, drawn, poseidon, prove, with_parts};
+use crate::tangled::tangled;
 use crate::{calldata, solc};
 
 /// Public inputs of full size.
@@ -104,7 +105,6 @@ fn every_contract_deploys_and_its_gas_and_size_are_estimated_within_five_percent
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn so_are_those_of_a_relation_that_mostly_adds_constants() {
     let constants =
         |cell: usize| (2..402).map(move |i| Fr::from((i + 1000 * cell) as u64).inverse().unwrap());
@@ -119,7 +119,15 @@ fn so_are_those_of_a_relation_that_mostly_adds_constants() {
         builder.enable(gate, &[], &cells);
     }
     let misses = misses(&[prove("constants", builder.finish().unwrap())]);
-    assert!(misses.is_empty(), "known issue: the estimate is off");
+    assert!(misses.is_empty(), "the estimate is off");
+}
+
+#[test]
+fn so_are_those_of_large_relations_drawn_at_random() {
+    let case = |seed, size| prove(&format!("tangle {seed} of {size}"), tangled(seed, size));
+    let cases = (0..9).flat_map(|seed| [100, 1000, 6000].map(|size| case(seed, size)));
+    let misses = misses(&Vec::from_iter(cases));
+    assert!(misses.is_empty(), "{misses:?}");
 }
 
 /// The names of those whose gas or size is off by more than a twentieth.

@@ -84,7 +84,7 @@ pub fn with_parts(verifier: &[u8], parts: &[Address]) -> Vec<u8> {
     verifier.iter().copied().chain(parts.iter().flat_map(|part| part.into_word())).collect()
 }
 
-fn accepts(chain: &mut Chain, verifier: Address, case: &Case) -> bool {
+pub fn accepts(chain: &mut Chain, verifier: Address, case: &Case) -> bool {
     let result = chain.send(verifier, calldata(case), PLENTY);
     assert!(result.is_success(), "{}: {result:?}", case.name);
     verifyCall::abi_decode_returns(result.output().unwrap()).unwrap()

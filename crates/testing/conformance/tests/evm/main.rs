@@ -12,6 +12,8 @@ mod registry;
 mod rollup;
 mod solc;
 mod stacked;
+mod tangled;
+mod via_ir;
 
 use alloy_sol_types::{SolCall, sol};
 use revm::primitives::{Address, U256};
@@ -74,17 +76,6 @@ fn honest_proofs_of_up_to_2_to_the_25_gates_are_accepted_within_the_gas_budget()
             OpeningKey::Powers(_) => SEVERAL_WITNESSES_GAS_BUDGET,
         };
         assert!(gas <= budget);
-    }
-}
-
-/// Many projects compile so, and its optimizer cannot cope with every unrolled loop.
-#[test]
-fn the_verifier_also_compiles_via_ir() {
-    for case in ["powers-rollup-2-25", "stacked-wide"].map(vectors::read) {
-        let mut chain = Chain::new();
-        let verifier = chain.deploy(solc::compile_via_ir(&solidity_verifier(&case.key)));
-        let result = chain.send(verifier, calldata(&case), PLENTY);
-        assert_eq!(verifyCall::abi_decode_returns(result.output().unwrap()), Ok(true));
     }
 }
 

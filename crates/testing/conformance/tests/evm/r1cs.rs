@@ -35,15 +35,20 @@ fn witness(byte: u64) -> Witness {
     Witness::from_values(&Vec::from_iter(values.map(Fr::from)))
 }
 
+/// With so many different witnesses.
+pub fn in_layout(layout: R1csLayout, witnesses: u64) -> (Circuit, Vec<Witness>) {
+    let circuit = Circuit::from_r1cs_in(&r1cs(), layout).unwrap();
+    let whole = |less| with_partial_sums(&circuit, &witness(255 - less));
+    let witnesses = (0..witnesses).map(whole).collect();
+    (circuit, witnesses)
+}
+
 #[test]
 fn every_layout_is_verified_for_one_witness_and_for_eight() {
     for layout in R1csLayout::ALL {
-        let circuit = Circuit::from_r1cs_in(&r1cs(), layout).unwrap();
-        let whole = |byte| with_partial_sums(&circuit, &witness(byte));
-        let prove = |count| {
-            let witnesses = Vec::from_iter((0..count).map(|less| whole(255 - less)));
-            Instance::new(Scheme::Powers, &circuit, &witnesses).prove("r1cs")
-        };
+        let (circuit, witnesses) = in_layout(layout, 8);
+        let prove =
+            |count| Instance::new(Scheme::Powers, &circuit, &witnesses[..count]).prove("r1cs");
         println!("{layout:?}, {} rows: {:?} gas", circuit.gates(), check(&[1, 8].map(prove), true));
     }
 }

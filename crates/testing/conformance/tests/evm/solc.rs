@@ -27,9 +27,9 @@ pub fn compile_all(sources: &[String]) -> Vec<BTreeMap<String, Vec<u8>>> {
     })
 }
 
-/// The creation code of `Verifier` from the compiler's other pipeline.
-pub fn compile_via_ir(source: &str) -> Vec<u8> {
-    let outputs = json!({ "*": { "Verifier": ["evm.bytecode.object"] } });
+/// The same for one source, from the compiler's other pipeline.
+pub fn compile_via_ir(source: &str) -> BTreeMap<String, Vec<u8>> {
+    let outputs = json!({ "*": { "*": ["evm.bytecode.object"] } });
     let settings =
         json!({ "viaIR": true, "optimizer": { "enabled": true }, "outputSelection": outputs });
     let sources = json!({ "it": { "content": source } });
@@ -39,8 +39,9 @@ pub fn compile_via_ir(source: &str) -> Vec<u8> {
     let output = Command::new(SOLC).arg("--standard-json").stdin(file.reopen().unwrap()).output();
     let text = String::from_utf8(output.unwrap().stdout).unwrap();
     let output: Value = serde_json::from_str(text.lines().last().unwrap()).unwrap();
-    let code = output["contracts"]["it"]["Verifier"]["evm"]["bytecode"]["object"].as_str();
-    hex::decode(code.expect(&text)).unwrap()
+    let code = |it: &Value| hex::decode(it["evm"]["bytecode"]["object"].as_str().expect(&text));
+    let contracts = output["contracts"]["it"].as_object().expect(&text);
+    contracts.iter().map(|(name, contract)| (name.clone(), code(contract).unwrap())).collect()
 }
 
 fn in_one_process(sources: &[String]) -> Vec<BTreeMap<String, Vec<u8>>> {
