@@ -12,7 +12,8 @@ use shardproof_writes::{MAX_WRITES, Write};
 use super::{Ledger, submission::OpenUpload};
 use crate::{
     records::{
-        Cause, Due, FloorRecord, Shelf, Shelved, Stage, Statement, UploadRecord, encode, key, put,
+        Cause, Due, FloorRecord, Shelf, Shelved, Stage, Statement, Stored, UploadRecord, encode,
+        key, put,
     },
     spec::JobInputs,
     time::{SECOND, Time},
@@ -135,7 +136,8 @@ impl Ledger {
             let published = tenant.next_batch - tenant.floor;
             let end = tenant.floor + Shelf::size(published, self.limits.recent_batches)?;
             let jobs = tenant.jobs.range(..end);
-            let records = jobs.map(|(_, job)| 1 + usize::from(job.proof().is_some())).sum();
+            let records =
+                jobs.map(|(_, job)| 1 + usize::from(!matches!(job.stage, Stage::Skipped))).sum();
             Some(Due { shelved: Shelved::Batches { tenant: name.clone(), end }, records })
         })
     }
@@ -151,8 +153,10 @@ impl Ledger {
         let mut records = Vec::new();
         for (&batch, job) in self.tenants[name].jobs.range(..end) {
             records.push((key::job(name, batch), encode(job)));
-            if let (Some(statement), Some(proof)) = (job.statement, job.proof()) {
-                records.push((key::statement(name, statement.digest), encode(proof)));
+            if let Some(statement) = job.statement.filter(|_| !matches!(job.stage, Stage::Skipped))
+            {
+                let proof = encode(job.proof().unwrap_or(&Stored::NO_PROOF));
+                records.push((key::statement(name, statement.digest), proof));
             }
         }
         records
@@ -165,6 +169,7 @@ impl Ledger {
 
     /// The tenant's batches below `end` are in the archive.
     pub fn archived(&mut self, name: &str, end: u64) {
+        self.note_repeats_of(name, end);
         let tenant = self.tenant(name);
         let batches = Vec::from_iter(std::mem::replace(&mut tenant.floor, end)..end);
         let archived = tenant.jobs.extract_if(..end, |_, _| true).map(|(_, job)| job);

@@ -14,6 +14,7 @@
 
 mod next;
 mod past;
+mod repeats;
 
 use shardproof_protocol::Id;
 use shardproof_protocol::api::{

@@ -281,6 +281,7 @@ impl Ledger {
         // An earlier version may have opened it.
         self.check_price(tenant, statement)?;
 
+        self.note_repeat(tenant, batch, !prior.searched.is_empty());
         let writes = vec![Write::Delete(key::upload(id))];
         let mut job = JobRecord::blank(Some(statement), self.now, allowance);
         (job.runs, job.inputs) = (failed.map_or(0, |job| job.runs), inputs);

@@ -1,6 +1,6 @@
 //! What the ledger records of a tenant's spans. Each span is also a job, like any other.
 
-use std::ops::Range;
+use std::{collections::BTreeSet, ops::Range};
 
 use serde::{Deserialize, Serialize};
 use shardproof_circuit::Digest;
@@ -32,6 +32,11 @@ impl KeptRecord {
     pub fn key(tenant: &str, batch: u64) -> String {
         format!("kept/{tenant}/{batch:020}")
     }
+}
+
+impl Stored {
+    /// What the archive has for a statement that only a span has proved.
+    pub const NO_PROOF: Self = Self::Inline(bytes::Bytes::new());
 }
 
 /// Which batches a span is made of. It is recorded before the span's job is.
@@ -75,6 +80,10 @@ pub struct SpanningRecord {
     /// Format 8 has none. Read it through [`Self::reach`].
     #[serde(deserialize_with = "none_at_the_end", skip_serializing_if = "Option::is_none")]
     pub reach: Option<Reach>,
+    /// The batches that a span could take, and that repeat the statement of an archived one.
+    /// There are none unless the record has its reach.
+    #[serde(deserialize_with = "none_at_the_end", skip_serializing_if = "BTreeSet::is_empty")]
+    pub repeats: BTreeSet<u64>,
 }
 
 impl SpanningRecord {

@@ -136,6 +136,9 @@ impl Ledger {
             None if first < tenant.next_batch => return ready(1, false),
             _ => return NextSpan::Waiting { first },
         };
+        if tenant.is_repeat(first, parts[0].statement) {
+            return ready(1, false);
+        }
         // Halving a span that has failed ends with its bad batch alone, which then has its own reason.
         let failed = self.plan(name).filter(|plan| {
             plan.first == first
@@ -160,7 +163,9 @@ impl Ledger {
             let allowed = if most - left > left / 2 { left } else { Time::MAX };
             let fits = |part: &KeptRecord| {
                 let witnesses = witnesses_of(&parts) + usize::from(part.statement.witnesses);
-                witnesses <= postable && pace.saturating_mul(witnesses as Time) <= allowed
+                witnesses <= postable
+                    && !tenant.is_repeat(batch, part.statement)
+                    && pace.saturating_mul(witnesses as Time) <= allowed
             };
             let Some(part) = self.next_part(name, batch, &parts).ok().filter(fits) else {
                 let is_coming = |job: &JobRecord| {

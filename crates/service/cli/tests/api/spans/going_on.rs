@@ -130,3 +130,26 @@ async fn a_proof_can_be_awaited_before_its_span_has_begun() {
     let output = tokio::join!(proof.output(), span).0.unwrap();
     assert!(output.status.success(), "{output:?}");
 }
+
+#[tokio::test]
+async fn a_batch_that_repeats_a_statement_is_a_span_by_itself() {
+    let service = Service::spanning(SHAPE, SpanMode::Only).await;
+    let submit = async |first: u64, statements: &[u64]| {
+        for (batch, &statement) in (first..).zip(statements) {
+            service.submit(batch, statement).await.unwrap();
+        }
+    };
+    // Batch 5 comes before the one that it repeats is archived, and batch 8 afterwards.
+    submit(0, &[0, 1, 2, 3, 4, 1, 5, 6]).await;
+    service.span_until(4, "--only").await;
+    service.await_archived("alice", 2).await;
+    // The one that batch 11 repeats is still waiting.
+    submit(8, &[2, 7, 8, 7, 9, 10]).await;
+    service.stop().await.start().await;
+    service.span_until(14, "--only").await;
+    let spans = [&[0, 1, 2, 3][..], &[4], &[1], &[5, 6], &[2], &[7, 8], &[7], &[9, 10]];
+    assert_eq!(service.spans_of(&service.alice).await, spans);
+    // Its own proof takes the place of the archive's note, and serves the next repeat.
+    service.await_archived("alice", 8).await;
+    assert_eq!(service.submit(14, 2).await.unwrap().state, JobState::Published);
+}
