@@ -36,8 +36,11 @@ pub fn compile_via_ir(source: &str) -> BTreeMap<String, Vec<u8>> {
     let file = tempfile::NamedTempFile::new().unwrap();
     let input = json!({ "language": "Solidity", "sources": sources, "settings": settings });
     fs::write(&file, input.to_string()).unwrap();
-    let output = Command::new(SOLC).arg("--standard-json").stdin(file.reopen().unwrap()).output();
-    let text = String::from_utf8(output.unwrap().stdout).unwrap();
+    // It exits before it has written all to a pipe.
+    let (answer, mut solc) = (tempfile::NamedTempFile::new().unwrap(), Command::new(SOLC));
+    solc.arg("--standard-json").stdin(file.reopen().unwrap()).stdout(answer.reopen().unwrap());
+    solc.status().unwrap();
+    let text = fs::read_to_string(answer).unwrap();
     let output: Value = serde_json::from_str(text.lines().last().unwrap()).unwrap();
     let code = |it: &Value| hex::decode(it["evm"]["bytecode"]["object"].as_str().expect(&text));
     let contracts = output["contracts"]["it"].as_object().expect(&text);
