@@ -227,6 +227,14 @@ impl Ledger {
         self.commit(vec![Write::Delete(KeptRecord::key(name, batch))]);
     }
 
+    /// A kept witness keeps giving errors. Its batch has a proof, so spans need not wait for it.
+    pub fn forgo_kept(&mut self, name: &str, batch: u64) {
+        if self.tenant(name).kept.contains_key(&batch) {
+            self.forget_kept(name, batch);
+            self.events.push_back(Event::Changed(name.into()));
+        }
+    }
+
     /// The store has lost some of what this upload held for the batch.
     pub fn lose_witness(&mut self, name: &str, batch: u64, upload: Id) {
         if self.ready(name, batch).is_none_or(|ready| ready.upload != upload) {

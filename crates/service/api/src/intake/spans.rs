@@ -21,7 +21,7 @@ use shardproof_protocol::api::{
     ApiError, ErrorCode, MAX_SPAN_BATCHES, SliceName, SlicedWitness, SpanRange, spans_of,
 };
 use shardproof_slicing::{Slice, Stop};
-use shardproof_store::part_key;
+use shardproof_store::{Error, part_key};
 use shardproof_verifier::parse_public;
 
 use super::upload::Upload;
@@ -118,7 +118,9 @@ async fn manifest(
     batch: u64,
     part: KeptRecord,
 ) -> Result<Manifest, ApiError> {
-    match part.manifest.salvage(&leader.shop.blobs).await.map_err(store_error)? {
+    let read = part.manifest.salvage(&leader.shop.blobs).await;
+    forgo_if_unreadable(leader, tenant, batch, read.as_ref().err()).await?;
+    match read.map_err(store_error)? {
         Some(manifest) => Ok(manifest),
         None => Err(lost(leader, tenant, batch, part.upload).await),
     }
@@ -162,11 +164,25 @@ async fn read(to: &Upload, tenant: &str, source: Source) -> Result<Vec<Slice>, A
         slices.iter().all(|(_, place)| hash(place) == Some(place.digest))
     };
     let key = part_key(&keys::pack(upload, slices[0].1.pack), 0..end);
-    let Some(pack) = unless_lost(to.blobs.get_if(&key, is_sound).await)? else {
+    let read = to.blobs.get_if(&key, is_sound).await;
+    forgo_if_unreadable(&to.leader, tenant, batch, read.as_ref().err()).await?;
+    let Some(pack) = unless_lost(read)? else {
         return Err(lost(&to.leader, tenant, batch, upload).await);
     };
     let slice = |(name, place)| Slice { name, bytes: pack.slice(range(&place)) };
     Ok(slices.into_iter().map(slice).collect())
+}
+
+async fn forgo_if_unreadable(
+    leader: &Leader,
+    tenant: &str,
+    batch: u64,
+    error: Option<&Error>,
+) -> Result<(), ApiError> {
+    match error {
+        Some(Error::Unreadable(_)) => leader.forgo_kept(tenant, batch).await,
+        _ => Ok(()),
+    }
 }
 
 async fn lost(leader: &Leader, tenant: &str, batch: u64, upload: Id) -> ApiError {

@@ -18,7 +18,13 @@ impl Leader {
     /// How far the tenant's spans have come. A mark holds all that it shows.
     pub async fn spanning(&self, tenant: &str) -> Result<Spanning> {
         self.read_past(tenant).await?;
-        self.show_spanning(tenant).await
+        let spanning = self.show_spanning(tenant).await?;
+        if let Some(latest) = &spanning.latest
+            && let Err(error) = self.mend_span(tenant, latest).await
+        {
+            tracing::warn!(tenant, "span {} cannot be mended yet: {error}", latest.span);
+        }
+        Ok(spanning)
     }
 
     async fn show_spanning(&self, tenant: &str) -> Result<Spanning> {
@@ -75,6 +81,11 @@ impl Leader {
     /// See [`Ledger::lose_witness`].
     pub async fn lose_witness(&self, tenant: &str, batch: u64, upload: Id) -> Result<()> {
         self.note(tenant, move |l, t| l.lose_witness(t, batch, upload)).await
+    }
+
+    /// See [`Ledger::forgo_kept`].
+    pub async fn forgo_kept(&self, tenant: &str, batch: u64) -> Result<()> {
+        self.note(tenant, move |l, t| l.forgo_kept(t, batch)).await
     }
 
     /// A span of one batch is that batch's own proof. If it has none, this only starts its run.

@@ -1,8 +1,9 @@
 //! Spans go on from the right batch, whatever has become of earlier calls and records.
 
-use std::fs;
+use std::{collections::BTreeSet, fs, path::PathBuf};
 
 use shardproof_coordinator::records::encode;
+use shardproof_lab::{cluster::Role, damage::make_unreadable};
 use shardproof_protocol::api::{ErrorCode, JobState, SpanMode, SpanRange};
 
 use super::SHAPE;
@@ -152,4 +153,45 @@ async fn a_batch_that_repeats_a_statement_is_a_span_by_itself() {
     // Its own proof takes the place of the archive's note, and serves the next repeat.
     service.await_archived("alice", 8).await;
     assert_eq!(service.submit(14, 2).await.unwrap().state, JobState::Published);
+}
+
+/// Makes every blob unreadable of the uploads that `work` adds, also to a leader that has read it.
+async fn spoil_uploads_of(service: &Service, work: impl Future<Output = ()>) {
+    let list = |folder: &PathBuf| {
+        BTreeSet::from_iter(fs::read_dir(folder).into_iter().flatten().map(|it| it.unwrap().path()))
+    };
+    let before = list(&service.blob("_uploads"));
+    work.await;
+    let stopped = service.stop().await;
+    for blob in list(&service.blob("_uploads")).difference(&before).flat_map(list) {
+        make_unreadable(&blob).unwrap();
+    }
+    stopped.start().await;
+}
+
+#[tokio::test]
+async fn a_batch_whose_kept_witness_keeps_giving_errors_is_a_span_by_itself() {
+    let service = Service::spanning(SHAPE, SpanMode::Both).await;
+    let first = async {
+        service.submit_each([0]).await;
+        service.proved(0, 0).await;
+    };
+    spoil_uploads_of(&service, first).await;
+    service.submit_each(1..3).await;
+    service.span_until(3, "").await;
+    assert_eq!(service.spans_of(&service.alice).await, [&[0][..], &[1, 2]]);
+}
+
+#[tokio::test]
+async fn a_span_whose_copy_keeps_giving_errors_is_mended_from_its_batches() {
+    let service = Service::spanning(Shape { workers: 0, ..SHAPE }, SpanMode::Only).await;
+    service.submit_each(0..4).await;
+    let span = async {
+        service.call("alice", "PUT /v1/spans/0", r#"{"first": 0, "last": 3}"#).await.ok();
+    };
+    spoil_uploads_of(&service, span).await;
+    service.cluster.fleet.add(vec![Role::Worker]).unwrap();
+    service.span_until(4, "--only").await;
+    assert_eq!(service.spans_of(&service.alice).await, [[0, 1, 2, 3]]);
+    assert_eq!(service.alice.spans().status(0).await.unwrap().tries, 1);
 }

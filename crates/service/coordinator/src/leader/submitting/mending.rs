@@ -4,7 +4,8 @@
 use std::collections::BTreeMap;
 
 use shardproof_circuit::Digest;
-use shardproof_protocol::{Id, api::JobStatus};
+use shardproof_protocol::Id;
+use shardproof_protocol::api::{JobStatus, LatestSpan, spans_of};
 use shardproof_store::{Blobs, Error};
 
 use super::{Leader, Result, unavailable};
@@ -51,6 +52,46 @@ impl Leader {
         Ok(found.map(|(inputs, _)| inputs))
     }
 
+    /// Nobody can submit a span's witnesses again. So its unreadable packs are copied anew from its batches.
+    pub(in crate::leader) async fn mend_span(
+        &self,
+        tenant: &str,
+        latest: &LatestSpan,
+    ) -> Result<()> {
+        let found = self.unreadable(&spans_of(tenant), latest.span).await?;
+        let found = found.filter(|(job, bad)| bad.iter().any(|it| job.has_in_witness(it)));
+        let Some((job, bad)) = found else { return Ok(()) };
+        let Some(own) = self.manifest_of(&job).await? else { return self.make_way(job).await };
+        let (blobs, mut sources) = (&self.shop.blobs, BTreeMap::new());
+        for batch in latest.batches.first..=latest.batches.last {
+            if let Some(part) = self.peek_ledger(tenant, move |l, t| Ok(l.ready(t, batch))).await?
+                && let Some(Manifest { slices, .. }) =
+                    part.manifest.salvage(blobs).await.map_err(unavailable)?
+            {
+                sources.extend(slices.iter().map(|it| (it.digest, keys::slice(part.upload, it))));
+            }
+        }
+        for key in bad {
+            let slices = own.slices.iter().filter(|it| keys::pack(job.upload, it.pack) == key);
+            let slices: Option<Vec<_>> =
+                slices.map(|it| Some((*it, sources.get(&it.digest)?.clone()))).collect();
+            match slices {
+                Some(slices) if slices.is_empty() => {}
+                Some(slices) => repack(blobs, &key, slices).await.map_err(unavailable)?,
+                None => return self.make_way(job).await,
+            }
+        }
+        Ok(())
+    }
+
+    /// `None` if it is lost or unreadable.
+    async fn manifest_of(&self, job: &JobInputs) -> Result<Option<Manifest>> {
+        match job.manifest.salvage(&self.shop.blobs).await {
+            Err(Error::Unreadable(_)) => Ok(None),
+            read => read.map_err(unavailable),
+        }
+    }
+
     /// Writes a job's witness again, from the same slices as they were `sent` to another upload.
     pub(super) async fn mend_witness(
         &self,
@@ -62,11 +103,7 @@ impl Leader {
         if Stored::name(&folder, sent).0 == job.manifest {
             Stored::save(blobs, &folder, sent).await.map_err(unavailable)?;
         }
-        let own: Manifest = match job.manifest.salvage(blobs).await {
-            Ok(Some(own)) => own,
-            Ok(None) | Err(Error::Unreadable(_)) => return self.make_way(job).await,
-            Err(error) => return Err(unavailable(error)),
-        };
+        let Some(own) = self.manifest_of(&job).await? else { return self.make_way(job).await };
         let mut packs = BTreeMap::<Digest, Vec<_>>::new();
         for (own, sent) in own.slices.into_iter().zip(&sent.slices) {
             packs.entry(own.pack).or_default().push((own, keys::slice(from, sent)));
