@@ -16,6 +16,16 @@ Our first fix replayed up to 256 single answers, which covered only about 32 chu
 | Pay only what was replayed | Honest workers would lose nearly all their pay for a cancelled job. |
 | Have the fleet repeat the answers | The tenant would pay twice for a job that it has cancelled, and colluders agree. |
 
+**The trace.** Those runs' logs were not kept, so we made runs of the same kind on real processes. They had two cells, six honest workers, four liars at a time with 16 or 17 kinds of lie, and kills of workers and of the leader. Over half of the jobs were cancelled at a random barrier. Every worker logged what it signed, and each paid line was held against that log.
+
+| build | jobs | liars | convicts | false steps paid |
+|---|---:|---:|---:|---:|
+| dd873cc | 209 | 110 | 110 | 45 |
+| our first fix | 607 | 165 | 163 | 0 |
+| this one | 792 | 313 | 313 | 0 |
+
+All 45 were in cancelled runs, and their signers were convicted for other runs. The two liars without a verdict were `grab` rogues. The timelines show every request in which they lied as `lost`, so the leader had taken none of those answers. The first test's one such liar may have been the same, but that can no longer be told. No honest worker was convicted.
+
 **Cost.** Such an audit takes longer, and other audits queue behind it. The allowance still holds each tenant's further samples to about a tenth of a core.
 
 **Still open.** In a larger run, or once the allowance is spent, a false answer may still be paid. A commitment that was never opened can be checked only by computing it again. So one of three things must give: all honest work is paid, no false work is, or the leader never computes a whole proof.

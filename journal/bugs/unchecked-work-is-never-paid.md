@@ -16,6 +16,8 @@
 
 **Paying once across a restore.** A restore may lose a receipt that paid everything, and the run may then end again with unchecked lines. So a run that began before the latest fork, and has its first receipt after it, gets no second. In the other order, `claim` sets the second receipt off against the run's new payslip.
 
+**A panic in our first version.** A run that waited for both a key and its witness had its audit queued twice. It got two second receipts, and the leader panicked at the last. We found it by reading, and `a_run_that_has_lacked_both_a_key_and_its_witness_gets_only_one` shows it.
+
 **Cost.** One more audit for such a run. A cancelled run whose samples lack a key now keeps its journal and witness after its receipt. A run's record has one more field, and `unsolved/` a value. Earlier records read as before, and their runs get no second receipt. A market that pays `unchecked` lines must stop, or it pays them twice.
 
 **What stays unpaid.** Work whose key or witness never comes back. And that of a run with no suspect, if its witness comes only after the receipt: such runs are not kept.

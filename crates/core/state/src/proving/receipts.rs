@@ -217,6 +217,8 @@ impl Proving {
         self.emit(Event::Commit(writes));
         self.audits.unsolved.insert(run);
         if was_overdue {
+            // A wait for its witness would queue the same audit again.
+            self.slice_waits.remove(&run);
             self.audits.enqueue(run);
         }
     }

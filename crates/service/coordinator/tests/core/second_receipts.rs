@@ -125,3 +125,26 @@ async fn one_that_a_restore_repeats_has_the_same_run_and_so_is_paid_once() {
     service.run(SECOND, truth).await;
     assert_eq!((service.receipts(), service.receipt(1).await.run), (2, paid.run));
 }
+
+/// The trial of junk lacks a key, and the samples lack their slices.
+#[tokio::test]
+async fn a_run_that_has_lacked_both_a_key_and_its_witness_gets_only_one() {
+    let mut service = Service::start(1).await;
+    service.damage_shard(0).await;
+    service
+        .run(500 * MILLISECOND, |_, it| truth(0, it).into_iter().filter(|&it| it > 0).collect())
+        .await;
+    for chunk in 1..8 {
+        service.damage_slice(chunk).await;
+    }
+    service.sign_junk(false);
+    service.dismiss_workers();
+    service.run(SECOND, truth).await;
+    service.core.ledger(|l| l.skip("tenant", 0)).unwrap();
+    service.wait_a_day().await;
+    service.submit(1).await;
+    service.run(SECOND, truth).await;
+    service.mend_shards().await;
+    assert_eq!(service.faulty(), 1);
+    service.assert_that_a_second_receipt_pays(0..1).await;
+}
