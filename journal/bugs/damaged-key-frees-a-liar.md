@@ -13,6 +13,6 @@ The simulator's seed 281 then showed the liar paid for the batch's next run, whi
 
 A key may never be mended, and each run that waits holds a witness. So at first the wait ended after a day, and eight runs of a tenant waited at most. It now has no limit, and [the circuit is paused](key-mended-too-late.md) instead.
 
-**Tests.** `a_liar_whose_chunk_has_a_damaged_key_is_convicted_once_that_is_mended` and `a_receipt_waits_for_that_however_long` in the coordinator's `wiring.rs`. The simulator waits a minute, and mends a key that no job needs only after that.
+**Tests.** `a_liar_whose_chunk_has_a_damaged_key_is_convicted_once_that_is_mended` and `a_receipt_waits_a_day_for_that` in the coordinator's `wiring.rs`. The simulator waits a minute, and mends a key that no job needs only after that.
 
 **Cost.** That run's workers wait for their pay. If the key is mended they get it, where their lines used to be `unchecked`.

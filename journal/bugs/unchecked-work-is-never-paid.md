@@ -22,4 +22,4 @@
 
 **What stays unpaid.** Work whose key or witness never comes back. And that of a run with no suspect, if its witness comes only after the receipt: such runs are not kept.
 
-**Tests.** The coordinator's `second_receipts.rs`. Three tests in `late_trials.rs` required that a receipt wait for days, which was this bug. They now require one after a day, which does not pay the liar.
+**Tests.** The coordinator's `second_receipts.rs`. Tests in `late_trials.rs` and `wiring.rs` required that a receipt wait for days, which was this bug. They now require one after a day, which does not pay the liar.

@@ -22,7 +22,7 @@ pub struct SliceWait {
     /// The stand-ins that did not have it either.
     tried: BTreeSet<Id>,
     /// Whether the audit is being repeated.
-    is_resumed: bool,
+    pub is_resumed: bool,
 }
 
 /// Whether `other` may have the same witness.

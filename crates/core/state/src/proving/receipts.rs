@@ -218,7 +218,7 @@ impl Proving {
         self.audits.unsolved.insert(run);
         if was_overdue {
             // A wait for its witness would queue the same audit again.
-            self.slice_waits.remove(&run);
+            self.slice_waits.entry(run).and_modify(|wait| wait.is_resumed = true);
             self.audits.enqueue(run);
         }
     }

@@ -522,13 +522,17 @@ async fn or_once_either_copy_of_its_cut_key_is_sound() {
 }
 
 #[tokio::test]
-async fn a_receipt_waits_for_that_however_long() {
+async fn a_receipt_waits_a_day_for_that() {
     let mut service = with_damaged_shards().await;
-    for hours in [23, 1, 1000] {
+    for (hours, receipts) in [(23, 0), (1, 1), (1000, 1)] {
         service.now += hours * 3600 * SECOND;
         service.run(SECOND, truth).await;
-        assert_eq!(service.core.proving(|it| it.feed_head().count), 0);
+        assert_eq!(service.receipts(), receipts);
     }
+    let receipt = service.receipt(0).await;
+    assert!(receipt.workers.iter().all(|it| receipt.earned(it.worker) == 0));
+    service.mend_shards().await;
+    assert_eq!(service.faulty(), 1);
 }
 
 #[tokio::test]
