@@ -312,7 +312,6 @@ fn a_lone_worker_far_beyond_the_limits_is_not_given_a_sitters_chunks_one_at_a_ti
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn with_nobody_proven_no_crowd_of_later_strangers_keeps_a_request_from_one_who_has_waited() {
     let mut rig = Rig::new(Tuning::default(), 1, 0);
     (0..4).for_each(|number| _ = rig.join(number, Habit::Sits));
@@ -323,5 +322,5 @@ fn with_nobody_proven_no_crowd_of_later_strangers_keeps_a_request_from_one_who_h
     rig.wait(SECOND);
     rig.prove(0);
     let ahead = rig.sent.iter().position(|sent| sent.worker == address(4)).unwrap();
-    assert!(ahead <= 8, "known issue: {ahead} were asked first");
+    assert!(ahead <= 8, "{ahead} were asked first");
 }
