@@ -150,8 +150,11 @@ impl Run {
         } else if is_plausible {
             // A lost answer that comes back is still its first signer's, to be paid or blamed for.
             let first = lost.filter(|_| !is_convicts && earlier.is_none());
-            let reply = first.and_then(|it| it.reply(reply.answer())).or(Some(reply));
-            self.fill(chunk, Answered { reply, computed: None, late: rivals.late });
+            let kept = first.and_then(|it| it.reply(reply.answer())).unwrap_or(reply.clone());
+            if open.is_repeat || kept.worker() != reply.worker() {
+                self.repeats(barrier, chunk, reply);
+            }
+            self.fill(chunk, Answered { reply: Some(kept), computed: None, late: rivals.late });
         } else if earlier.as_ref().is_some_and(|first| self.on_trial.contains(&first.worker())) {
             // One false reply convicts, and the signer of the first answer is being judged already.
             self.give_up(chunk);
@@ -262,14 +265,15 @@ impl Run {
         // If its barrier has passed with a lie in it, the proof will fail and blame will rewind.
         let open = self.barrier.as_ref().filter(|open| open.seats[chunk as usize].asks(digest));
         let Some(barrier) = open.map(|open| open.combiner.barrier()) else { return };
+        let taken = open.and_then(|open| open.seats[chunk as usize].answered()?.reply.clone());
         let repeated = self.passed.get(barrier).map(|passed| &passed.entry[chunk as usize]);
         if let Some(first) = repeated.filter(|first| *first.answer() != truth) {
             let liar = first.signer();
+            truthful.into_iter().for_each(|reply| self.repeats(barrier, chunk, reply));
             self.barrier = None;
             return self.repeat_ended(liar);
         }
         // A true reply that came meanwhile keeps its pay.
-        let taken = open.and_then(|open| open.seats[chunk as usize].answered()?.reply.clone());
         let reply = taken.filter(|it| *it.answer() == truth).or(truthful.into_iter().next());
         let pin = self.journal.passed.get(barrier).map(|(pins, _)| pins[chunk as usize]);
         if let Some(open) = &mut self.barrier {

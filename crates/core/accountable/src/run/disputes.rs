@@ -83,7 +83,7 @@ impl Journal {
                 }
             }
         }
-        for (barrier, signatures) in &self.lost {
+        for (barrier, signatures) in self.lost.iter().chain(self.repeats.iter().map(|it| &it.1)) {
             for (chunk, it) in
                 (0..).zip(&**signatures).filter_map(|(at, it)| Some((at, it.clone()?)))
             {

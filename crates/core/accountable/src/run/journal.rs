@@ -53,6 +53,14 @@ pub enum Head {
         /// Its place in the plan.
         barrier: usize,
     },
+    /// Others have given this barrier's answers again, for blame or because the replies were lost.
+    /// Its body has their signatures.
+    Repeated {
+        /// How many attempts had failed by then.
+        failed: usize,
+        /// Its place in the plan.
+        barrier: usize,
+    },
 }
 
 /// The part of a record that serves blame and pay.
@@ -172,6 +180,8 @@ pub struct Journal {
     pub(crate) failed: Vec<FailedAttempt>,
     /// What is left of the replies that were lost, in any attempt, or whose barrier never passed. Each has its barrier.
     pub(crate) lost: Vec<(usize, Arc<Signatures>)>,
+    /// The same of the answers that were given again, each after so many failed attempts.
+    pub(crate) repeats: Vec<(usize, (usize, Arc<Signatures>))>,
 }
 
 /// Any part of it may have been lost.
@@ -214,6 +224,11 @@ impl Journal {
             Head::Unfinished { barrier } => {
                 if let Some(Body::Signatures(signatures)) = body {
                     self.lost.push((barrier, signatures));
+                }
+            }
+            Head::Repeated { failed, barrier } => {
+                if let Some(Body::Signatures(signatures)) = body {
+                    self.repeats.push((failed, (barrier, signatures)));
                 }
             }
             Head::Piece => {}

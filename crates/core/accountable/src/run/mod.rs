@@ -19,7 +19,7 @@ mod worklog;
 
 use alloc::{
     boxed::Box,
-    collections::{BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
     vec::Vec,
 };
@@ -45,7 +45,7 @@ use self::{
     computation::{Kind, Learnt, Passed, Stand},
     early::Early,
 };
-use crate::Address;
+use crate::{Address, Reply};
 
 /// The state of one run. It alone holds the run's replies.
 pub struct Run {
@@ -59,6 +59,8 @@ pub struct Run {
     barrier: Option<Barrier>,
     /// The barrier that has all its answers, until it is saved.
     closed: Option<(usize, Arc<Entry>)>,
+    /// By barrier and chunk, the answers that were given again since the last save.
+    repeats: BTreeMap<usize, BTreeMap<u32, Reply>>,
     blame: Option<Blame>,
     early: Option<Early>,
     /// Whether that has ended the attempt, and the next has not begun.
@@ -139,6 +141,7 @@ impl Run {
             passed: Vec::new(),
             barrier: None,
             closed: None,
+            repeats: BTreeMap::new(),
             blame: None,
             early: None,
             is_cut_short: false,
@@ -275,6 +278,7 @@ impl Run {
             Stand::Asking(combiner) | Stand::Doomed(combiner) => Next(Onward::Ask(combiner)),
             Stand::Rejected => Next(Onward::Blame),
             Stand::Proved(proof) => {
+                self.repeats.clear();
                 self.journal.push(record.clone());
                 return self.outputs.push_back(Output::Proved(proof, record));
             }
@@ -350,7 +354,9 @@ impl Run {
     }
 
     fn save(&mut self, records: Vec<Record>, next: Next) {
-        self.closed = None;
+        // They go last, so that a leader who dies after each commit still gets on.
+        let records = [records, self.repeated()].concat();
+        (self.closed, self.repeats) = (None, BTreeMap::new());
         records.iter().for_each(|record| self.journal.push(record.clone()));
         self.outputs.push_back(Output::Save(records, next));
     }

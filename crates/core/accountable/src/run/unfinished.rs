@@ -1,4 +1,5 @@
-//! Answers that were taken, but whose barrier is not on record when the run ends with no proof.
+//! Answers that were taken, and that no barrier's record has: they repeat another worker's, or the run
+//! ends with no proof before their barrier is on record.
 
 use alloc::{sync::Arc, vec::Vec};
 
@@ -17,18 +18,33 @@ impl Run {
                 (open.combiner.barrier(), replies.collect())
             }
             (_, Some((at, entry))) => (*at, entry.iter().map(|it| it.reply.as_ref()).collect()),
-            _ => return Vec::new(),
+            _ => return self.repeated(),
         };
-        let taken = replies.iter().enumerate().filter(|_| barrier >= self.journal.passed.len());
-        let taken = Vec::from_iter(taken.filter_map(|(chunk, &reply)| Some((chunk, reply?))));
-        let record = |some: &[(usize, &Reply)]| {
-            let mut all = vec![None; replies.len()];
-            some.iter().for_each(|&(chunk, it)| all[chunk] = Some(Testimony::from(it).brief()));
-            Record {
-                head: Head::Unfinished { barrier },
-                body: Some(Body::Signatures(Arc::new(all))),
-            }
+        let taken = (0..).zip(replies).filter(|_| barrier >= self.journal.passed.len());
+        let taken = taken.filter_map(|(chunk, reply)| Some((chunk, reply?))).collect();
+        [self.repeated(), self.signatures(Head::Unfinished { barrier }, taken)].concat()
+    }
+
+    /// Notes a reply that is not kept, since an earlier one to its request has the seat.
+    pub(super) fn repeats(&mut self, barrier: usize, chunk: u32, reply: Reply) {
+        self.repeats.entry(barrier).or_default().insert(chunk, reply);
+    }
+
+    /// The records of those that have not been saved.
+    pub(super) fn repeated(&self) -> Vec<Record> {
+        let all = self.repeats.iter().flat_map(|(&barrier, own)| {
+            let own = own.iter().map(|(&chunk, reply)| (chunk, reply)).collect();
+            self.signatures(Head::Repeated { failed: self.journal.failed.len(), barrier }, own)
+        });
+        all.collect()
+    }
+
+    fn signatures(&self, head: Head, replies: Vec<(u32, &Reply)>) -> Vec<Record> {
+        let record = |some: &[(u32, &Reply)]| {
+            let mut all = vec![None; self.assignment.chunks() as usize];
+            some.iter().for_each(|&(at, it)| all[at as usize] = Some(Testimony::from(it).brief()));
+            Record { head: head.clone(), body: Some(Body::Signatures(Arc::new(all))) }
         };
-        taken.chunks(IN_ONE_RECORD).map(record).collect()
+        replies.chunks(IN_ONE_RECORD).map(record).collect()
     }
 }

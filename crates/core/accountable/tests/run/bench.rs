@@ -129,7 +129,7 @@ impl Bench {
     pub fn rewinds(&self) -> Vec<usize> {
         let rewind = |record: &Record| match record.head {
             Head::Rewound { barrier } => Some(barrier),
-            Head::Passed { .. } | Head::Piece | Head::Unfinished { .. } => None,
+            _ => None,
         };
         self.records.iter().filter_map(rewind).collect()
     }

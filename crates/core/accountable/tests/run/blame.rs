@@ -308,6 +308,30 @@ fn the_fleet_finds_a_flawless_run_on_another_witness_and_the_coordinator_reads_o
     }
 }
 
+#[test]
+fn each_step_that_blame_has_repeated_has_a_line_and_a_colluders_convicts() {
+    for (says, liars) in [(Says::Truth, &[LIAR][..]), (Says::OtherWitness, &[LIAR, 3])] {
+        let (mut bench, repeats) = (Bench::new(), std::cell::Cell::new(0));
+        let script = |turn: &Turn| {
+            repeats.set(repeats.get() + usize::from(turn.is_repeat));
+            checked_by(3, says)(turn)
+        };
+        bench.run(script).unwrap();
+        let journal = bench.journal();
+        let (mut lines, queries) = (journal.lines(true), journal.queries(&bench.assignment));
+        lines.retain(|line| convicts([3, 4]).contains(&line.worker));
+        assert!(repeats.get() > 0 && lines.len() == repeats.get(), "{says:?}");
+        for line in lines.iter().filter(|line| line.needs_sample()) {
+            let request = line.request(&bench.assignment, &queries).unwrap();
+            let (assignment, signed) = (bench.assignment.clone().into(), line.testimony().unwrap());
+            let sample =
+                shardproof_accountable::Computation::settle(assignment, request, vec![signed]);
+            bench.compute(&mut Bench::new().start(), &sample);
+        }
+        assert_eq!(bench.convicts, convicts(liars.iter().copied()));
+    }
+}
+
 /// It was convicted in another run.
 #[test]
 fn the_coordinator_reads_one_chunk_also_if_that_liar_is_a_convict_by_then() {

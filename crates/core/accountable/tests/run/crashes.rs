@@ -79,3 +79,14 @@ fn a_key_that_is_convicted_of_a_lost_lie_loses_its_earlier_answers_too() {
     bench.run(script).unwrap();
     assert_eq!((bench.rewinds(), bench.convicts), (vec![0], [address(1)].into()));
 }
+
+#[test]
+fn whoever_gives_a_lost_answer_again_has_a_line_beside_its_first_signers() {
+    let mut bench = Bench { lifetime: 2, loses_bodies: true, ..Bench::new() };
+    bench.run(|turn| (turn.life as u8, Says::Truth)).unwrap();
+    let (journal, requests) = (bench.journal(), bench.barriers() * CHUNKS as usize);
+    let lines = journal.lines(true);
+    assert!(bench.asked.len() > requests && !lines.iter().any(|line| line.needs_sample()));
+    let used = lines.iter().filter(|line| line.part == Part::Used).count();
+    assert_eq!((lines.len(), used), (bench.asked.len(), requests));
+}

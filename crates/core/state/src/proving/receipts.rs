@@ -83,7 +83,7 @@ impl Feed {
 fn weight(journal: &Journal) -> usize {
     let chunks = journal.readable().find_map(|entry| match &entry.head {
         Head::Passed { answers, .. } => Some(answers.len()),
-        Head::Rewound { .. } | Head::Piece | Head::Unfinished { .. } => None,
+        _ => None,
     });
     chunks.unwrap_or(0).clamp(CHUNKS_A_RUN.0, CHUNKS_A_RUN.1)
 }

@@ -429,9 +429,13 @@ impl Proving {
         // Only a barrier's latest record counts.
         let barrier = |it: &EntryRecord| match it.head {
             Head::Passed { barrier, .. } => Some(barrier),
-            Head::Rewound { .. } | Head::Piece | Head::Unfinished { .. } => None,
+            _ => None,
         };
-        let records = entries.iter().rev().flatten().filter(|it| it.head != Head::Piece);
+        let records = entries
+            .iter()
+            .rev()
+            .flatten()
+            .filter(|it| !matches!(it.head, Head::Piece | Head::Repeated { .. }));
         let mut attempt = records.take_while(|it| barrier(it).is_some());
         if attempt.find(|earlier| barrier(earlier) == barrier(&entry)) == Some(&entry) {
             return;

@@ -1,6 +1,6 @@
 //! What is left to do once a run is over: its receipt.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::try_join_all;
 use shardproof_accountable::{Line, Part};
@@ -11,7 +11,7 @@ use shardproof_protocol::{
 
 use crate::{
     Workshop, keys,
-    proving::tasks::{Account, Done, Issued, Sign},
+    proving::tasks::{Account, Clearance, Done, Issued, Sign},
     records::{ReceiptRecord, Stored},
     setback::Setback,
     storing::{StoredJournal, StoredValue},
@@ -27,14 +27,22 @@ pub(super) async fn draft(task: &Account, shop: &Workshop) -> Result<Done, Setba
         None => task.journal.load(&shop.blobs).await?,
     };
     let mut lines = Lines::new();
+    let mut in_doubt = BTreeSet::new();
     for line @ Line { worker, chunk, barrier, part, .. } in journal.lines(record.is_proved()) {
         let credit = match part {
             Part::Late => Credit::Late,
             _ if !task.clearance.covers(&line) => Credit::Unchecked,
             Part::Used => Credit::Used,
             Part::UsedHedge => Credit::UsedHedge,
+            // It comes after the line whose answer it repeats.
+            Part::Spare if line.needs_sample() && in_doubt.contains(&chunk) => Credit::Unchecked,
+            Part::Spare => Credit::Spare,
             Part::Redone => Credit::Redone,
         };
+        let Clearance { untried, untriable, .. } = &task.clearance;
+        let awaits_trial = untried.contains(&worker) || untriable.contains(&worker);
+        in_doubt
+            .extend((awaits_trial && !matches!(part, Part::Spare | Part::Late)).then_some(chunk));
         lines.entry(worker).or_default().push(ReceiptLine {
             chunk,
             barrier: barrier as u32,

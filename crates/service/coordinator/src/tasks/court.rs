@@ -4,7 +4,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use shardproof_accountable::{Assignment, Balance, Commits, Computation, Computed, Output, Run};
+use shardproof_accountable::{
+    Assignment, Balance, Commits, Computation, Computed, Output, Part, Run,
+};
 use shardproof_protocol::Address;
 
 use super::file;
@@ -122,7 +124,11 @@ impl<'a> Court<'a> {
             }
         }
         if journal.signers().is_disjoint(&self.convicts) {
-            for line in journal.lines(false).into_iter().filter(|it| it.needs_sample()) {
+            for line in journal
+                .lines(false)
+                .into_iter()
+                .filter(|it| it.needs_sample() && it.part != Part::Spare)
+            {
                 if let Some(&lack) = passed_over.get(&line.chunk) {
                     self.adjourn([line.worker].into(), lack);
                 }

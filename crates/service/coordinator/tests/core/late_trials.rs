@@ -1107,9 +1107,19 @@ async fn a_lost_slice_costs_only_the_signers_of_its_chunk_their_pay() {
     service.core.ledger(|l| l.skip("tenant", 0)).unwrap();
     service.run(SECOND, truth).await;
     let signer = service.asked.iter().find(|it| it.2 == 0).unwrap().0;
+    let receipt = service.receipt(0).await;
+    let signer_of = |chunk| service.asked.iter().find(|it| it.2 == chunk).unwrap().0;
     for worker in 0..4 {
-        let due = if worker == signer { Credit::Unchecked } else { Credit::Used };
-        assert_eq!(service.kinds_of_credit(0, worker).await, [due]);
+        let own =
+            receipt.workers.iter().find(|it| it.worker == crate::trial::address(worker)).unwrap();
+        for line in &own.lines {
+            let due = match signer_of(line.chunk) {
+                first if first == signer || worker == signer => Credit::Unchecked,
+                first if first == worker => Credit::Used,
+                _ => Credit::Spare,
+            };
+            assert_eq!(line.credit, due, "{worker}: {line:?}");
+        }
     }
 }
 

@@ -48,7 +48,7 @@ impl Journal {
                 }
             },
             Head::Rewound { barrier, .. } => self.answers.truncate(barrier),
-            Head::Piece | Head::Unfinished { .. } => {}
+            Head::Piece | Head::Unfinished { .. } | Head::Repeated { .. } => {}
         }
         Ok(())
     }
