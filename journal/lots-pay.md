@@ -55,7 +55,6 @@ Examinations have one thread of their own, since the tenant's next batch could h
 
 ## What is left
 
-An answer is forgotten if its leader dies before it is on record. That is the 100 ms of gathering, the examination and one commit, and for a false lot one PUT besides.
-No acknowledged batch has its slices, and no note or verdict names it. No order of writes can close that window, since a leader can die as the answer arrives. An answer at an open barrier has the same one.
+A leader can die as an answer arrives, so no order of writes puts every answer on record. [The next leader asks the workers for those](bugs/unrecorded-lot-is-forgotten.md).
 
 **Tests.** The coordinator's `tests/core/lots.rs` and `leader/lots/tests.rs`, and `lots_are_paid_by_the_time_of_their_own_batch_…`.

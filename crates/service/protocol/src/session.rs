@@ -53,6 +53,9 @@ pub struct Recall {
 impl Recall {
     /// Only a slice's last piece is shorter.
     pub const PIECE_BYTES: usize = 256 << 10;
+    /// In place of a slice, it asks for the digests of the run's lots that the worker has answered.
+    /// Each of those then names its signed answer, laid out like a [`FalseLot`](crate::FalseLot).
+    pub const LOTS: Digest = Digest([0; 32]);
 
     /// Reads the piece from its slice. It is empty if that fails.
     pub fn read(&self, slice: Option<impl Read + Seek>) -> Bytes {

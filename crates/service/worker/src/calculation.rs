@@ -31,7 +31,7 @@ pub struct Calculation {
 
 /// The result of a [`Calculation`], for the core that made it.
 pub struct Calculated {
-    pub(crate) lot: Digest,
+    pub(crate) lot: Box<Lot>,
     pub(crate) result: Result<(Caged, Reply)>,
 }
 
@@ -55,7 +55,8 @@ impl Calculation {
             let answer = (self.encode)(answer);
             (calculator, Reply::sign(&self.identity, Lot::claim(lot, Digest::of(&answer)), answer))
         };
-        Calculated { lot, result: answered.ok().context("it panicked").flatten().map(sign) }
+        let result = answered.ok().context("it panicked").flatten().map(sign);
+        Calculated { lot: self.commission.lot.into(), result }
     }
 
     fn answer(&self, read: impl Fn(Digest) -> Result<Bytes, WrongInput>) -> Result<(Caged, Bytes)> {

@@ -30,6 +30,8 @@ const AWAITED_FILE: &str = "earnings-awaited";
 const MOST_AWAITED: usize = 16_384;
 /// The same for those that were said to be closed, which only another restore can bring back.
 const MOST_CLOSED: usize = 1024;
+/// A run's first note comes within a second of its first record, so older runs will get none.
+const MOST_UNNOTED: usize = 16;
 /// After a restore, payslips are looked for in so much of the record's end. That has about as many runs.
 const PAYSLIP_BYTES: u64 = 64 << 20;
 
@@ -41,6 +43,8 @@ pub enum Entry {
     Note(Box<SignedNote>),
     /// The worker's own list of what it has computed for a run.
     Answered(Id, Vec<Answered>),
+    /// The same for its lots, each by its first witness.
+    Calculated(Id, Vec<u16>),
     /// A restore may have lost the receipts of these runs, whose payslips had come.
     InDoubt(Vec<Id>),
     /// It has computed so many more answers. Only earlier versions wrote it.
@@ -91,6 +95,11 @@ pub(crate) struct Record {
     accounts: BTreeMap<u32, Account>,
     /// Answers that are not in the file yet.
     answered: BTreeMap<Id, Vec<Answered>>,
+    calculated: BTreeMap<Id, Vec<u16>>,
+    /// That of the latest session.
+    cell: u32,
+    /// The latest runs that it has answered for there, and has had no note of.
+    unnoted: VecDeque<Id>,
     /// When each awaited run's last answers were accepted, by its leader's clock.
     accepted_at: BTreeMap<Id, u64>,
     writer: Writer,
@@ -141,8 +150,10 @@ impl Record {
         };
         let accounts = (0..MAX_CELLS).map(account).collect();
         let accepted_at = notes(tail).filter_map(|note| accepted_at(&note)).collect();
-        let (writer, answered) = (Writer::new(path.clone()), BTreeMap::new());
-        let record = Self { path, accounts, answered, accepted_at, writer };
+        let (writer, (answered, calculated, cell, unnoted)) =
+            (Writer::new(path.clone()), Default::default());
+        let record =
+            Self { path, accounts, answered, calculated, cell, unnoted, accepted_at, writer };
         record.save_place(0);
         record
     }
@@ -150,6 +161,31 @@ impl Record {
     /// It is written with the next mail.
     pub fn answered(&mut self, run: Id, answer: Answered) {
         self.answered.entry(run).or_default().push(answer);
+        self.expect_note(run);
+    }
+
+    /// Likewise.
+    pub fn calculated(&mut self, run: Id, first: u16) {
+        self.calculated.entry(run).or_default().push(first);
+        self.expect_note(run);
+    }
+
+    fn expect_note(&mut self, run: Id) {
+        if !self.unnoted.contains(&run) {
+            self.unnoted.push_front(run);
+            self.unnoted.truncate(MOST_UNNOTED);
+        }
+    }
+
+    /// The cell that it has left may lose its leader before the first notes of those runs go out.
+    pub fn joined(&mut self, cell: u32) {
+        let left = std::mem::replace(&mut self.cell, cell);
+        if left != cell && !self.unnoted.is_empty() {
+            let (mut runs, awaited) = (take(&mut self.unnoted), &mut self.account(left).awaited);
+            runs.retain(|run| awaited.iter().all(|it| it.0 != *run));
+            awaited.extend(runs.into_iter().map(|run| (run, None)));
+            self.save(&of_cell(AWAITED_FILE, left), &self.accounts[&left].awaited);
+        }
     }
 
     /// The worker's place in that cell's feed of receipts, and the runs whose payslips it awaits.
@@ -189,9 +225,11 @@ impl Record {
         let before = self.account(cell).awaited.clone();
         self.track(cell, notes.iter().map(|it| &it.note), history[..].try_into().ok().map(Id));
         let has_changed = in_doubt.is_some() || self.account(cell).awaited != before;
-        let answered = take(&mut self.answered).into_iter();
-        let own =
-            answered.map(|(run, it)| Entry::Answered(run, it)).chain(in_doubt.map(Entry::InDoubt));
+        let answered =
+            take(&mut self.answered).into_iter().map(|(run, it)| Entry::Answered(run, it));
+        let lots =
+            take(&mut self.calculated).into_iter().map(|(run, it)| Entry::Calculated(run, it));
+        let own = lots.chain(answered).chain(in_doubt.map(Entry::InDoubt));
         let line = |entry| serde_json::to_string(&entry).expect("an entry is plain data") + "\n";
         self.writer.append(own.chain(notes.into_iter().map(Entry::Note)).map(line).collect());
         if has_changed {
@@ -232,6 +270,7 @@ impl Record {
         let Account { awaited, unasked, .. } = self.accounts.entry(cell).or_default();
         for note @ Note { job, says, .. } in notes {
             self.accepted_at.extend(accepted_at(note));
+            self.unnoted.retain(|run| *run != job.run);
             match (says, awaited.iter().position(|it| it.0 == job.run)) {
                 (Says::Accepted(_), None) => awaited.push_back((job.run, None)),
                 (Says::Accepted(_), Some(at)) => awaited[at].1 = None,
@@ -298,6 +337,18 @@ mod tests {
         let note = Note { worker: Default::default(), job, says, terms };
         let note = serde_json::to_string(&SignedNote::sign(&Identity::from_seed([1; 32]), note));
         Mail { notes: vec![note.unwrap()], history: vec![3; 16], ..Mail::default() }
+    }
+
+    #[test]
+    fn a_cell_that_was_left_before_its_first_note_came_is_still_asked_for_the_payslip() {
+        let dir = tempfile::tempdir().unwrap();
+        let mut record = Record::open(dir.path());
+        record.joined(2);
+        record.calculated(Id([1; 16]), 0);
+        record.joined(1);
+        assert_eq!(record.debtors(), [2]);
+        record.add(2, mail(Says::Payslip(Default::default()), 0));
+        assert!(record.debtors().is_empty());
     }
 
     #[test]

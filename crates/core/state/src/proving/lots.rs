@@ -1,23 +1,33 @@
 //! What is recorded of each lot as soon as it has been examined. `journal/lots-pay.md` has the reasons.
 //!
 //! A batch's true lots are its *tab*, which is recorded as a run that is over. This leader does not
-//! take that run up while the batch is open, but any later one does, and so pays it.
+//! take that run up while the batch is open, but any later one does, and so pays it. It first gives
+//! the workers a moment to hand in the answers that were not yet on record.
 //! A false lot is recorded as a doubt, which any leader judges. Its bytes are on record before the
 //! doubt is, so the trial needs nothing of the bucket but the circuit's shards.
 
 use bytes::Bytes;
 use rand::RngExt;
-use shardproof_protocol::Id;
+use shardproof_protocol::{Address, Id, Lot};
 use shardproof_prover::Plan;
+use shardproof_writes::Write;
 
 use super::{Event, Move, Proving, tasks::Work};
-use crate::records::{DoubtRecord, Journal, RunRecord, key, put};
+use crate::records::{Calculated, DoubtRecord, Journal, RunRecord, key, put};
 use crate::spec::RunSpec;
+use crate::time::{SECOND, Time};
 
 /// A commit has room for one piece of a bundle.
 const PIECE_BYTES: usize = 256 << 10;
 /// While so much awaits its trial in the metadata store, no worker gets a new lot.
 const MOST_BYTES_ON_RECORD: usize = 8 << 20;
+/// From the start of a term. The receipts of those batches wait as long.
+pub(super) const HANDING_IN: Time = 5 * SECOND;
+
+/// `None` unless it is a tab with lots still out.
+pub(super) fn open_tab(journal: &Journal) -> Option<&Calculated> {
+    journal.record.calculated.as_ref().filter(|it| !it.offered.is_empty())
+}
 
 impl Proving {
     /// Records the lots so far, in place of any earlier record of this `tab`.
@@ -34,6 +44,43 @@ impl Proving {
         self.journals.insert(tab.job.run, Journal { record, entries: Vec::new() });
         self.accept_lots(&tab.job);
         self.once_durable(tab.job.run, Move::Account);
+    }
+
+    /// For a tab that no worker has earned anything of.
+    pub fn forget_tab(&mut self, tab: Id) {
+        self.emit(Event::Commit(vec![Write::Delete(key::run(tab))]));
+    }
+
+    /// Those of earlier leaders for which answers may still be handed in.
+    pub fn open_tabs(&self) -> Vec<(Id, Calculated)> {
+        let tab = |&run| Some((run, open_tab(self.journals.get(&run)?)?.clone()));
+        self.open_tabs.keys().filter_map(tab).collect()
+    }
+
+    /// Adds a true answer to one of those, unless it has that lot already.
+    pub fn hand_in(&mut self, worker: Address, lot: &Lot) {
+        let run = lot.job.run;
+        if self.open_tabs.contains_key(&run)
+            && let Some(Journal { record, .. }) = self.journals.get_mut(&run)
+            && let Some(tab) = &mut record.calculated
+            && tab.offered.remove(&lot.digest())
+        {
+            tracing::info!(%run, %worker, "an earlier leader's lot was handed in");
+            tab.add((worker, lot.first));
+            self.events.push_back(Event::Commit(vec![put(key::run(run), record)]));
+        }
+    }
+
+    pub(super) fn close_tabs(&mut self) {
+        let now = self.now;
+        for (run, _) in Vec::from_iter(self.open_tabs.extract_if(.., |_, until| *until <= now)) {
+            match self.journals.get(&run).and_then(|it| it.record.calculated.as_ref()) {
+                Some(tab) if tab.lots.is_empty() => self.drop_journal(run, Vec::new()),
+                Some(_) => self.once_durable(run, Move::Account),
+                None => {}
+            }
+            self.draw_up_receipts();
+        }
     }
 
     /// Records a false lot with its `bundle`, under a new run, unless one lie of this worker is

@@ -142,6 +142,8 @@ pub struct Proving {
     runs: BTreeMap<Id, Live>,
     /// The runs that earlier leaders recorded.
     inherited: BTreeSet<Id>,
+    /// Those of them that are tabs with lots still out, each with when it closes.
+    open_tabs: BTreeMap<Id, Time>,
     /// The runs that the scheduler should read again at once.
     news: Vec<Id>,
     verdicts: Verdicts,
@@ -200,7 +202,9 @@ impl Proving {
             fork,
         } = records;
         let ended = journals.iter().filter(|(_, journal)| journal.record.proved.is_some());
-        let ended = ended.map(|(&run, _)| Event::OnceDurable(Next(run, Move::Account)));
+        let (tabs, ended): (Vec<_>, Vec<_>) = ended.partition(|it| lots::open_tab(it.1).is_some());
+        let open_tabs = tabs.into_iter().map(|(&run, _)| (run, now + lots::HANDING_IN)).collect();
+        let ended = ended.into_iter().map(|(&run, _)| Event::OnceDurable(Next(run, Move::Account)));
         strays.append(&mut verdicts.strays);
         let strays = strays.chunks(MAX_WRITES).map(|keys| keys.iter().cloned().map(Write::Delete));
         let key_recalls = KeyRecalls::new(now, feed.count > 0 || !journals.is_empty());
@@ -210,6 +214,7 @@ impl Proving {
             rng: ChaCha12Rng::from_seed(seed),
             events: strays.map(|deletes| Event::Commit(deletes.collect())).chain(ended).collect(),
             inherited: journals.keys().copied().collect(),
+            open_tabs,
             journals,
             runs: BTreeMap::new(),
             news: Vec::new(),
@@ -394,6 +399,7 @@ impl Proving {
         self.review_rolls();
         self.review_spares();
         self.record_waits();
+        self.close_tabs();
         while let Some((_, task, is_later)) = self.stalled.pop_front_if(|it| it.0 <= self.now) {
             if let Work::Account(_) = task.work {
                 self.retire(task.number);

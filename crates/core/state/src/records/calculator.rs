@@ -1,12 +1,13 @@
 //! The calculator that a tenant has given one of its circuits, and the pay for running it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use shardproof_circuit::Digest;
 use shardproof_protocol::{Address, Id, api::CalculatorInfo};
 use shardproof_writes::copy_key;
 
+use super::receipt::none_at_the_end;
 use crate::keys;
 
 /// A calculator can be replaced, so it lies in a folder that is collected like a witness's.
@@ -46,6 +47,12 @@ pub struct Calculated {
     pub cost: u64,
     /// By worker, the first witness of each.
     pub lots: BTreeMap<Address, Vec<u16>>,
+    /// The digests of those that are still out. It is empty once the batch wants no more answers.
+    #[serde(deserialize_with = "none_at_the_end")]
+    pub offered: BTreeSet<Digest>,
+    /// The digest of their `CutKey`.
+    #[serde(deserialize_with = "none_at_the_end")]
+    pub cut: Digest,
 }
 
 impl Calculated {

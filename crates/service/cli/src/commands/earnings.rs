@@ -94,7 +94,7 @@ pub fn run(Args { dir, signer, claim, all }: Args, output: Output) -> Result<Out
             }
             Entry::InDoubt(runs) => earnings.in_doubt.extend(runs),
             Entry::Computed(answers) => earnings.computed += answers,
-            Entry::NextReceipt(_) => {}
+            Entry::Calculated(..) | Entry::NextReceipt(_) => {}
         }
     }
     earnings.signers.extend(notes.iter().map(|note| note.signer));

@@ -12,6 +12,7 @@ use shardproof_lab::operator::await_workers;
 use shardproof_protocol::api::{Credit, FailureCode, JobState, JobStatus, Receipt};
 use shardproof_protocol::{Address, Lot};
 use shardproof_verifier::{Fr, Proof, parse_public, verify};
+use shardproof_worker::{Entry, RECORD_FILE, read_record};
 
 use crate::inputs::input;
 use crate::mending::rogue;
@@ -244,4 +245,27 @@ async fn the_command_states_its_inputs_and_a_bad_statement_makes_no_job() {
     assert!(reason.as_str().unwrap().starts_with("input 1 (inputs.json): its public"), "{reason}");
     submit(0, json!([["100"], ["101"]]));
     assert_eq!(service.alice.proof(0).await.unwrap().public, ["100", "101"]);
+}
+
+#[tokio::test]
+async fn a_workers_record_lists_each_lot_that_it_is_paid_for() {
+    let mut stream = Stream::start(vec![Role::Worker]).await;
+    eventually("a paid lot", async || !stream.prove().await.is_empty()).await;
+    stream.next -= 1;
+    let receipt = stream.await_receipt(|it| it.batch == stream.next && it.proved).await;
+    let step = receipt.steps.len() as u32 - 1;
+    let paid = receipt.workers[0].lines.iter().filter(|it| it.barrier == step);
+    let paid = BTreeSet::from_iter(paid.map(|it| it.chunk as u16));
+    eventually("its own list", async || {
+        let record = read_record(
+            &stream.service.folder.path("cluster/workers/0").join(RECORD_FILE),
+            u64::MAX,
+        );
+        let listed = record.unwrap_or_default().into_iter().flat_map(|entry| match entry {
+            Entry::Calculated(run, lots) if run == receipt.run => lots,
+            _ => Vec::new(),
+        });
+        paid.is_subset(&listed.collect())
+    })
+    .await;
 }

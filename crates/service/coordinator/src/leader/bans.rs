@@ -39,8 +39,9 @@ impl Leader {
                 it.verdict_feed().unread_page_of(address).filter(|_| !it.is_convict(address))
             }))?;
             let id = driver.core.join(address, hello)?;
+            let handing_in = leader.recall_lots(driver, address, &orders);
             driver.sessions.insert(id, orders);
-            Ok(Session { leader, id })
+            Ok(Session { leader, id, handing_in })
         });
         let session: Result<Session> = session.await?;
         self.call(|_| ()).await?;

@@ -57,6 +57,31 @@ impl Leader {
         Ok(account.map(|account| Arc::new(Tab { leader: self.clone(), account })))
     }
 
+    /// Returns once any leader would convict this worker.
+    pub(super) async fn accuse_of_lot(
+        &self,
+        lot: Lot,
+        reply: Reply,
+        cut: Digest,
+        key_bytes: Vec<u64>,
+    ) -> Result<()> {
+        let job = lot.job.clone();
+        let unread = vec![Bytes::new(); lot.shards.len()];
+        let bundle = Bytes::from(FalseLot::new(lot, &reply, unread).to_bytes());
+        let record = DoubtRecord {
+            upload: job.run,
+            job,
+            cut,
+            request: Bytes::new(),
+            replies: vec![Testimony::from(&reply).brief()],
+            memory_bytes: MEMORY_A_SHARD_BYTE * key_bytes.iter().sum::<u64>(),
+            key_bytes,
+            slices: Vec::new(),
+            bundle: Vec::new(),
+        };
+        self.call(move |core| core.proving(|it| it.accuse(record, &bundle))).await
+    }
+
     /// The replies that come in time, which may be false. `None` if no worker takes these lots now.
     async fn offer_lots(
         &self,
@@ -97,7 +122,7 @@ impl Tab {
         let size = lots.iter().map(|it| it.lot.witnesses).fold(1, u8::max);
         let together = Examiner::TOGETHER.div_ceil(size.into());
         let lots = Vec::from_iter(lots.into_iter().map(Arc::new));
-        let (tab, leader, wanted) = (self.clone(), self.leader.clone(), lots.clone());
+        let (tab, own, wanted) = (self.clone(), self.clone(), lots.clone());
         let sift = move |group: Vec<Result<Answered>>| {
             let (tab, examiner) = (tab.clone(), examiner.clone());
             let group = Result::from_iter(group);
@@ -106,7 +131,11 @@ impl Tab {
         };
         // In tasks of their own, so that the caller's leaving frees no liar and loses no pay.
         let offering = tokio::spawn(async move {
-            let replies = leader.offer_lots(lots, patience).await?;
+            let offered = (lots.iter().map(|it| it.lot.digest()).collect(), own.account.spec.cut);
+            let replies = own.leader.offer_lots(lots, patience).await?;
+            if replies.is_some() {
+                own.amend(move |owed| (owed.offered, owed.cut) = offered).await;
+            }
             Ok(replies.map(|replies| {
                 let groups = tokio_stream::StreamExt::chunks_timeout(replies, together, GATHERING);
                 let (sound, sifted) = mpsc::unbounded();
@@ -125,7 +154,7 @@ impl Tab {
     /// The upload has all its slices. Its first run will pay for the lots.
     pub async fn close(&self) {
         self.in_core(|account, core| {
-            let tab = account.take().and_then(|owed| account.bill(owed));
+            let tab = account.take(core).and_then(|owed| account.bill(owed));
             core.ledger(|it| it.credit_lots(tab.unwrap_or_else(|| account.spec.clone())));
         })
         .await;
@@ -134,48 +163,45 @@ impl Tab {
     /// Commits are in order, so nothing that follows from the true lots can outlast their record.
     async fn record(&self, examined: Examined) -> Sound {
         let (mut sound, mut earned, mut lies) = (Vec::new(), Vec::new(), Vec::new());
+        let RunSpec { cut, key, .. } = &self.account.spec;
+        let key_bytes = || key.chunks.iter().map(|it| it.shard_bytes).collect();
         for ((lot, reply), slices) in examined {
             match slices {
                 Some(slices) => {
-                    earned.push((reply.worker(), lot.first));
+                    earned.push((lot.digest(), (reply.worker(), lot.first)));
                     sound.push((lot, slices));
                 }
-                None => lies.push(self.accuse(lot, reply)),
+                None => lies.push(async move {
+                    let digest = lot.digest();
+                    self.leader.accuse_of_lot(lot, reply, *cut, key_bytes()).await?;
+                    self.amend(move |owed| _ = owed.offered.remove(&digest)).await;
+                    Ok(())
+                }),
             }
         }
         if !earned.is_empty() {
-            self.amend(|owed| earned.into_iter().for_each(|lot| owed.add(lot))).await;
+            self.amend(|owed| {
+                for (digest, lot) in earned {
+                    owed.offered.remove(&digest);
+                    owed.add(lot);
+                }
+            })
+            .await;
         }
         try_join_all(lies).await.and(Ok(sound))
-    }
-
-    /// Returns once any leader would convict this worker.
-    async fn accuse(&self, lot: Lot, reply: Reply) -> Result<()> {
-        let (leader, RunSpec { cut, key, upload, .. }) = (&self.leader, &self.account.spec);
-        let job = lot.job.clone();
-        let unread = vec![Bytes::new(); lot.shards.len()];
-        let bundle = Bytes::from(FalseLot::new(lot, &reply, unread).to_bytes());
-        let key_bytes = Vec::from_iter(key.chunks.iter().map(|it| it.shard_bytes));
-        let record = DoubtRecord {
-            job,
-            cut: *cut,
-            upload: *upload,
-            request: Bytes::new(),
-            replies: vec![Testimony::from(&reply).brief()],
-            memory_bytes: MEMORY_A_SHARD_BYTE * key_bytes.iter().sum::<u64>(),
-            key_bytes,
-            slices: Vec::new(),
-            bundle: Vec::new(),
-        };
-        leader.call(move |core| core.proving(|it| it.accuse(record, &bundle))).await
     }
 
     async fn amend(&self, change: impl FnOnce(&mut Calculated) + Send + 'static) {
         self.in_core(|account, core| {
             let mut owed = account.owed.lock().expect("no holder panics");
-            change(owed.get_or_insert_default());
-            let tab = owed.clone().and_then(|owed| account.bill(owed));
-            tab.iter().for_each(|tab| drop(core.proving(|it| it.record_lots(tab))));
+            let owed = owed.get_or_insert_default();
+            let was_on_record = !owed.offered.is_empty();
+            change(owed);
+            match account.bill(owed.clone()) {
+                Some(tab) => drop(core.proving(|it| it.record_lots(&tab))),
+                None if was_on_record => core.proving(|it| it.forget_tab(account.spec.job.run)),
+                None => {}
+            }
         })
         .await;
     }
@@ -190,12 +216,16 @@ impl Tab {
 }
 
 impl Account {
-    fn take(&self) -> Option<Calculated> {
-        self.owed.lock().expect("no holder panics").take()
+    fn take(&self, core: &mut Core) -> Option<Calculated> {
+        let mut owed = self.owed.lock().expect("no holder panics").take()?;
+        if !std::mem::take(&mut owed.offered).is_empty() && owed.lots.is_empty() {
+            core.proving(|it| it.forget_tab(self.spec.job.run));
+        }
+        Some(owed)
     }
 
     fn bill(&self, owed: Calculated) -> Option<RunSpec> {
-        let is_due = !owed.lots.is_empty();
+        let is_due = !owed.lots.is_empty() || !owed.offered.is_empty();
         is_due.then(|| RunSpec { calculated: Some(owed.into()), ..self.spec.clone() })
     }
 }
@@ -203,7 +233,7 @@ impl Account {
 impl Drop for Tab {
     fn drop(&mut self) {
         let settle =
-            self.in_core(|account, core| match account.take().map(|it| account.bill(it)) {
+            self.in_core(|account, core| match account.take(core).map(|it| account.bill(it)) {
                 Some(Some(tab)) => core.ledger(|it| it.pay_lots_apart(tab)),
                 Some(None) => core.lots_were_in_vain(account.spec.job.tenant.clone()),
                 None => {}

@@ -288,7 +288,7 @@ fn lots_are_asked_for_only_if_a_run_would_pay_and_those_with_no_run_are_a_miss()
             desk.ledger.abandon(upload);
         }
         let lots = [(Address([1; 20]), vec![0, 1])].into();
-        let calculated = Some(Calculated { cost: 1, lots }.into());
+        let calculated = Some(Calculated { cost: 1, lots, ..Calculated::default() }.into());
         desk.ledger.credit_lots(RunSpec { upload, calculated, ..tab });
         if !is_deleted {
             desk.finish(upload, statement, 1);

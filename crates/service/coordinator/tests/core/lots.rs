@@ -3,6 +3,7 @@
 use shardproof_circuit::Digest;
 use shardproof_coordinator::{
     core::Core,
+    keys,
     ledger::{FinishedUpload, Prior},
     payroll,
     records::{Calculated, Cause, Lookup, ReceiptRecord, key, put},
@@ -29,7 +30,8 @@ async fn idle() -> Service {
 }
 
 fn tab(core: &mut Core, upload: Id) -> RunSpec {
-    let calculated = Some(Calculated { cost: COST, lots: [(WORKER, vec![0, 1])].into() }.into());
+    let lots = [(WORKER, vec![0, 1])].into();
+    let calculated = Some(Calculated { cost: COST, lots, ..Calculated::default() }.into());
     RunSpec { calculated, ..core.ledger(|it| it.open_tab(upload, Digest::default())).unwrap() }
 }
 
@@ -142,4 +144,23 @@ async fn the_next_leader_pays_them_if_this_one_dies_before_their_receipt() {
     service.core = service.store.elect(service.now, &service.cut).unwrap();
     service.sessions.clear();
     assert!(!receipt(&mut service).await.proved);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn early_steps_are_paid_though_their_upload_is_never_submitted() {
+    let mut service = idle().await;
+    let (upload, asked) = (open(&mut service.core, &service.cut, 1), service.asked.len());
+    let receipts = service.core.proving(|it| it.feed_head().count);
+    for (number, slice) in (0..).zip(crate::rig::slices(&service.cut)) {
+        let (pack, bytes) = (keys::pack(upload, slice.pack), &service.cut.slices[number as usize]);
+        service.shop.blobs.put(&pack, bytes.clone().into()).await.unwrap();
+        service.core.ledger(|it| it.slice_stored(upload, number, slice));
+    }
+    service.run(SECOND, truth).await;
+    assert!(service.asked.len() > asked);
+    service.core.ledger(|it| it.abandon(upload));
+    service.run(2 * SECOND, truth).await;
+    let has_receipt = service.core.proving(|it| it.feed_head().count) > receipts;
+    assert!(has_receipt, "known issue: only a run that is on record gets one");
 }

@@ -4,12 +4,13 @@
 //! calculator compiled, so the time of any other can be foreseen.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use shardproof_calculator::{Caged, Interest};
 use shardproof_circuit::Digest;
 use shardproof_protocol::{Commission, Dropped, Identity, Report, Source, WrongInput};
 
-use super::{FETCHES_AT_ONCE, shelf::Shelf, weighed::Weighed};
+use super::{FETCHES_AT_ONCE, answers::Answers, shelf::Shelf, weighed::Weighed};
 use crate::{Action, Calculated, Calculation, Item};
 
 /// A leader gives a worker one for each thread, and one to compile.
@@ -24,6 +25,7 @@ pub(super) struct Lots {
     limit: u64,
     held: Vec<Held>,
     compiled: Weighed<Digest, Caged>,
+    pub answers: Answers,
 }
 
 pub(super) struct Held {
@@ -72,7 +74,7 @@ fn calculating_bytes(calculator: &Caged, shards: &[Source]) -> u64 {
 
 impl Lots {
     pub fn new(limit: u64) -> Self {
-        Self { limit, held: Vec::new(), compiled: Weighed::new() }
+        Self { limit, held: Vec::new(), compiled: Weighed::new(), answers: Answers::new() }
     }
 
     /// For all that run at once.
@@ -89,7 +91,7 @@ impl Lots {
     }
 
     pub fn memory_bytes(&self) -> u64 {
-        self.running_bytes() + self.compiled.bytes()
+        self.running_bytes() + self.compiled.bytes() + self.answers.bytes()
     }
 
     pub fn take(&mut self, commission: Box<Commission>, out: &mut Vec<Action>) {
@@ -165,14 +167,22 @@ impl Lots {
         self.running().count() > running
     }
 
-    pub fn ended(&mut self, done: Calculated, shelf: &mut Shelf, out: &mut Vec<Action>) {
-        let at = self.held.iter().position(|held| held.digest == done.lot);
+    pub fn ended(
+        &mut self,
+        now: Duration,
+        done: Calculated,
+        shelf: &mut Shelf,
+        out: &mut Vec<Action>,
+    ) {
+        let (lot, digest) = (&done.lot, done.lot.digest());
+        let at = self.held.iter().position(|held| held.digest == digest);
         let held = self.held.remove(at.expect("only a lot that started can end"));
         let report = match done.result {
             Ok((calculator, reply)) => {
                 let bytes = calculator.compiled_bytes();
                 self.compiled.insert(held.calculator, bytes, calculator);
                 self.compiled.shrink_to(self.limit / 4);
+                self.answers.keep(now, lot, &reply);
                 Action::Report(Report::Reply(reply))
             }
             Err(error) => {
@@ -181,7 +191,7 @@ impl Lots {
                 if let Some(&WrongInput(damaged)) = error.downcast_ref() {
                     shelf.discard(Item::Key(damaged), out);
                 }
-                dropped(done.lot, Dropped::Cancelled)
+                dropped(digest, Dropped::Cancelled)
             }
         };
         out.extend(matches!(held.stage, Stage::Running { .. }).then_some(report));

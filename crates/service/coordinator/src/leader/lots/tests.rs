@@ -120,14 +120,36 @@ impl Rig {
     }
 
     /// The worker signs this for its next lot.
-    async fn answer(&mut self, answer: Bytes) {
+    async fn answer(&mut self, answer: Bytes) -> Answered {
         let lot = loop {
             if let Order::Calculate(commission) = self.orders.recv().await.unwrap() {
                 break commission.lot;
             }
         };
         let claim = Lot::claim(lot.digest(), Digest::of(&answer));
-        self.session.report(Report::Reply(Reply::sign(&self.worker, claim, answer))).await;
+        let reply = Reply::sign(&self.worker, claim, answer);
+        self.session.report(Report::Reply(reply.clone())).await;
+        (lot, reply)
+    }
+
+    /// The worker joins, and hands in whichever of these it is asked for.
+    async fn come_back_with(&mut self, held: &[Answered]) {
+        let (to, mut orders) = mpsc::channel(1024);
+        let joined = self.leader.join(self.worker.address(), Hello::default(), to).await;
+        let Ok(session) = joined else { return };
+        self.session = session;
+        while let Ok(Some(order)) = tokio::time::timeout(GATHERING, orders.recv()).await {
+            let Order::Recall(recall) = order else { continue };
+            let whole = match held.iter().find(|it| it.0.digest() == recall.slice) {
+                Some((lot, reply)) => {
+                    FalseLot::new(lot.clone(), reply, vec![Bytes::new(); lot.shards.len()])
+                        .to_bytes()
+                }
+                None => held.iter().flat_map(|it| it.0.digest().0).collect(),
+            };
+            let piece = recall.read(Some(std::io::Cursor::new(whole)));
+            self.session.report(Report::Recalled(recall, piece)).await;
+        }
     }
 
     /// The leader dies once the commits that it has issued are applied.
@@ -282,4 +304,47 @@ async fn a_false_lot_on_record_convicts_though_nothing_of_it_is_in_the_bucket() 
         rig.fail_over().await;
         assert!(rig.is_convicted().await);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_answer_that_its_leader_never_recorded_is_paid_once_or_judged_by_a_later_one() {
+    for is_true in [true, false] {
+        let (mut rig, tab) = Rig::start().await;
+        let mut sound = rig.offer(&tab, 3).await.unwrap();
+        let recorded = rig.answer(rig.truth()).await;
+        sound.next().await.unwrap().unwrap();
+        let held = [recorded, rig.answer(if is_true { rig.truth() } else { junk() }).await];
+        for _ in 0..2 {
+            rig.fail_over().await;
+            rig.come_back_with(&held).await;
+        }
+        assert_eq!(rig.earned().await, if is_true { 2 * COST } else { 0 });
+        assert_eq!(rig.is_convicted().await, !is_true);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn lots_that_nobody_has_answered_leave_no_record_and_no_receipt() {
+    for is_dropped in [true, false] {
+        let (mut rig, tab) = Rig::start().await;
+        let mut held = Some((rig.offer(&tab, 2).await.unwrap(), tab));
+        rig.come_back_with(&[]).await;
+        if is_dropped {
+            held.take().unwrap().0.count().await;
+        } else {
+            rig.fail_over().await;
+        }
+        assert_eq!(rig.receipts().await, []);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue")]
+async fn an_unrecorded_answer_is_paid_though_its_worker_dies_with_the_leader() {
+    let (mut rig, tab) = Rig::start().await;
+    let _sound = rig.offer(&tab, 2).await.unwrap();
+    rig.answer(rig.truth()).await;
+    rig.fail_over().await;
+    rig.come_back_with(&[]).await;
+    assert!(rig.earned().await == COST, "known issue: nobody has the answer any more");
 }
