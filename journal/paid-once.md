@@ -44,3 +44,6 @@ We hoped that one function for what is owed would end the last two bugs. It coul
 `tests/pay/run.py` has two cells, lots, liars, three judges and a market, behind a node that limits, lags and loses answers. Each act has five kills, a backup and a restore. Between acts the price changes, or the books are lost or put back.
 Its own audit adds up each honest worker's record, and holds that against the claims, `tally` and the chain, run by run. On 423fa56 it found both bugs above, one at a time.
 Its first audit failed a right payment: a restore had lost a run's last notes, and the market had its receipt. For such a run it now counts the answers on the worker's own list, as far as that receipt credits them.
+
+It then found that [a worker's list lacked its lots](bugs/worker-does-not-list-its-lots.md), and that [a lent worker could miss a payslip](bugs/lent-worker-misses-a-payslip.md).
+The audit also demanded that lost books get back a receipt whose payslip had never gone out, which nobody has any more. It now demands that a claim pays such a run's accepted answers, and that the contract's pay for it comes out of later pay.

@@ -10,37 +10,41 @@ from stage import token, until
 EARNED = ("used", "used_hedge", "spare", "redone")
 
 
-def worth_by_record(folder):
-    """For each run, the cost of all the answers that were accepted, or of its best payslip.
+class Record:
+    """One worker's own, by run."""
 
-    A restore can lose a run's last notes too. So for each run that was called closed it also gives
-    the cost of the answers that the worker has computed, and that no note has accepted.
-    """
-    accepted, computed, slips, closed = defaultdict(dict), defaultdict(dict), Counter(), set()
-    for line in (folder / "earnings.jsonl").read_text().splitlines():
-        try:
-            entry = json.loads(line)
-        except ValueError:
-            continue
-        if "answered" in entry:
-            run, answers = entry["answered"]
-            computed[run] |= {(chunk, request): cost for chunk, request, cost in answers}
-        if "note" not in entry:
-            continue
-        note = entry["note"]["note"]
-        run, says = note["job"]["run"], note["says"]
-        for answer in says.get("accepted", []):
-            accepted[run].setdefault(tuple(answer), note["terms"]["costs"][answer[1]])
-        if slip := says.get("payslip"):
-            cost = sum(slip["costs"][it[1]] for it in slip["lines"] if it[2] in EARNED)
-            slips[run] = max(slips[run], cost)
-        if "closed" in says:
-            closed.add(run)
-    unconfirmed = Counter()
-    for run in closed - set(slips):
-        known = {(chunk, request) for chunk, _, request in accepted[run]}
-        unconfirmed[run] = sum(cost for it, cost in computed[run].items() if it not in known)
-    return slips | Counter({run: sum(it.values()) for run, it in accepted.items()}), unconfirmed
+    def __init__(self, folder):
+        accepted, slips = defaultdict(dict), Counter()
+        steps, lots, self.payslips = defaultdict(dict), defaultdict(set), defaultdict(set)
+        for line in (folder / "earnings.jsonl").read_text().splitlines():
+            try:
+                entry = json.loads(line)
+            except ValueError:
+                continue
+            if "answered" in entry:
+                run, answers = entry["answered"]
+                steps[run] |= {(chunk, request): cost for chunk, request, cost in answers}
+            if "calculated" in entry:
+                run, firsts = entry["calculated"]
+                lots[run] |= {(first, 0) for first in firsts}
+            if "note" not in entry:
+                continue
+            note = entry["note"]["note"]
+            run, says = note["job"]["run"], note["says"]
+            for answer in says.get("accepted", []):
+                accepted[run].setdefault(tuple(answer), note["terms"]["costs"][answer[1]])
+            if slip := says.get("payslip"):
+                cost = sum(slip["costs"][it[1]] for it in slip["lines"] if it[2] in EARNED)
+                slips[run] = max(slips[run], cost)
+                self.payslips[run].add(cost)
+        # The cost of all the answers that were accepted, or of the best payslip.
+        self.worth = slips | Counter({run: sum(it.values()) for run, it in accepted.items()})
+        # The cost of the steps, and the number of the lots, that it has answered and no note accepts.
+        self.unconfirmed = {}
+        for run in [*steps, *lots]:
+            known = {(chunk, request) for chunk, _, request in accepted[run]}
+            cost = sum(cost for it, cost in steps[run].items() if it not in known)
+            self.unconfirmed[run] = cost, len(lots[run] - known)
 
 
 class Auditor:
@@ -48,6 +52,8 @@ class Auditor:
         self.stage, self.cases = stage, Counter()
         # By worker and run, in core-microseconds; and each run's price, in wei for one of those.
         self.by_contract, self.by_hand, self.prices = defaultdict(Counter), defaultdict(Counter), {}
+        # By run, the digest of the receipt that was paid, and the cost of one lot in it.
+        self.digests, self.lot_costs, self.feed, self.most = {}, Counter(), set(), Counter()
 
     def files(self):
         return sorted(self.stage.dir.glob("books/receipts/*.json"))
@@ -61,14 +67,17 @@ class Auditor:
         before = self.stage.run(f"receipts --json --token {token('market')}")
         time.sleep(8)
         feed = self.stage.run(f"receipts --json --token {token('market')}")
-        read = {it["digest"] for it in self.receipts()}
-        return feed == before and all(it["receipt"]["digest"] in read for it in json.loads(feed))
+        self.feed = {it["receipt"]["digest"] for it in json.loads(feed)}
+        return feed == before and self.feed <= {it["digest"] for it in self.receipts()}
 
     def read_books(self, price):
         until("the market has every receipt", self.is_quiet)
         sums, seen = Counter(), set()
-        for receipt in (it["receipt"] for it in self.receipts()):
+        for digest, receipt in ((it["digest"], it["receipt"]) for it in self.receipts()):
             run = receipt["run"]
+            self.digests.setdefault(run, digest)
+            if receipt["steps"][-1:] == ["calculate"]:
+                self.lot_costs[run] = receipt["costs"][-1]
             for account in receipt["workers"] if run not in seen else []:
                 barriers = [it["barrier"] for it in account["lines"] if it["credit"] in EARNED]
                 worker, cost = account["worker"], sum(receipt["costs"][it] for it in barriers)
@@ -102,22 +111,41 @@ class Auditor:
         if verdict["owed"]:
             (stage.dir / f"paid-{self.cases['claims']:05}.json").write_text(json.dumps(verdict))
 
-    def check(self, name, worker):
-        worth, unconfirmed = worth_by_record(self.stage.dir / name)
+    def unannounced(self, record, worker):
+        """The runs that the contract has paid by a receipt which was lost before its payslip came."""
         paid = self.by_contract[worker]
-        total = paid + self.by_hand[worker]
-        # Those answers count only as far as the run's receipt credits them.
-        for run, cost in unconfirmed.items():
-            worth[run] += min(cost, max(paid[run] - worth[run], 0))
+        lost = [run for run in paid if self.digests[run] not in self.feed]
+        return [run for run in lost if paid[run] not in record.payslips[run]]
+
+    def lose_books(self, name, worker):
+        """Nobody has those receipts any more, so claims must pay whatever the books now lack of them."""
+        self.stage.stake("collect", name)
+        runs, paid = self.unannounced(Record(self.stage.dir / name), worker), self.by_contract[worker]
+        for run in runs:
+            status, counted = call(self.stage.counter, "POST", f"/v1/runs/{worker}", [run])
+            assert status == 200, "the market is away"
+            paid[run] = min(paid[run], counted.get(run, 0))
+        self.cases["receipts without payslips"] += len(runs)
+
+    def check(self, name, worker):
+        record, paid = Record(self.stage.dir / name), self.by_contract[worker]
+        worth, total = record.worth, paid + self.by_hand[worker]
+        # A restore has lost their last notes, so the worker's own list must bear their receipts out.
+        for run in self.unannounced(record, worker):
+            steps, lots = record.unconfirmed.get(run, (0, 0))
+            worth[run] += min(steps + lots * self.lot_costs[run], max(paid[run] - worth[run], 0))
         wrong = {run: (worth[run], total[run]) for run in worth | total if worth[run] != total[run]}
         assert not wrong, f"{name}'s record and its pay differ: {wrong}"
         wei = sum(cost * self.prices[run] for run, cost in paid.items())
 
+        # Such a receipt's pay comes out of later pay.
+        most = self.most[worker] = max(self.most[worker], wei)
+
         def has_collected():
             self.stage.stake("collect", name)
             collected = int(self.stage.stake("status", name)["collected"])
-            assert collected <= wei, f"{name} has collected {collected} wei for {wei}"
+            assert collected <= most, f"{name} has collected {collected} wei for {most}"
             earned = call(self.stage.counter, "GET", f"/v1/pay/{worker}")[1].get("earned", "-1")
-            return collected == wei == int(earned, 0)
+            return (collected, int(earned, 0)) == (most, wei)
 
         until(f"{name} has earned and collected {wei} wei", has_collected)

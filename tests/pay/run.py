@@ -112,6 +112,12 @@ def main(stage, rng, acts):
             if act % 3 == 1:
                 shutil.copytree(stage.dir / f"books{act - 1}", books)
         stage.start_market(price)
+        anyone = f"/v1/pay/{honest[HONEST[0]]}"
+        until("the books have a post", lambda it=anyone: call(stage.counter, "GET", it)[0] == 200)
+        for name, worker in honest.items():
+            auditor.lose_books(name, worker)
+            auditor.pay_claim(name)
+        stage.start_market(price)
         for name, worker in honest.items():
             auditor.check(name, worker)
     assert auditor.cases["lots"] and auditor.cases["claims"], "too little has happened"
