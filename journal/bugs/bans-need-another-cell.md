@@ -21,6 +21,6 @@ Bans are not kept on the coordinators' disks. After a restore they would mark wo
 
 **A standby's copy.** At first only a leader's copy counted. A standby now posts the revocations that cell 0's register lacks, and a restored leader reads that notice each second. Until then such a worker can join. `a_standby_hands_its_copy_of_a_revocation_to_a_restored_leader` shows it.
 
-**Still open.** If both stores and every coordinator's disk are lost, the service has no copy left, and is just as if the ticket had never been revoked. Only refusing all earlier tickets would be safe, and that shuts out the honest fleet. `shardproof market` revokes again as soon as it sees such a worker.
+**Still open.** If both stores and every coordinator's disk are lost, the service has no copy left, and is just as if the ticket had never been revoked. Its stores, its disks and the ticket are the same bytes in both cases, so no code can refuse that worker and admit the others. Only refusing all earlier tickets would be safe, and that shuts out the honest fleet. An operator who wants that gives the market a new key. `shardproof market` revokes again as soon as it sees such a worker.
 
 **Tests.** `cells/outages.rs` in the operator's tests.

@@ -14,4 +14,4 @@ The same lag could fund a post twice, and so could a kill with a post under way.
 
 **Cost.** After a reorganization to a shorter branch, nobody is admitted or revoked until the chain is as long as it was.
 
-**Tests.** `a_node_that_falls_behind_a_stake_costs_its_worker_nothing`. The nonce of a post and the relay's `--at` have no test of their own.
+**Tests.** `a_node_that_falls_behind_a_stake_costs_its_worker_nothing` and `a_post_that_is_mined_while_the_restarted_market_repeats_it_is_funded_once`. The relay's `--at` has no test of its own.

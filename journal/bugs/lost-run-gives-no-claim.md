@@ -25,9 +25,14 @@ Each condition stops a wrong payment:
 - A second restore can revive a closed run. So a `closed` note covers only answers that were accepted before it.
 - Another deployment with the same key knows none of this one's runs.
 
-**What is left.** Nobody can check a lost run's answers, since its witness is gone. A worker cannot cause the loss, any verdict on it voids the claim, and `owed` says `lost`.
+**What is left.** Nobody can check a lost run's answers, since its witness is gone. A worker cannot cause the loss, and `owed` says `lost`.
+Any verdict on it voids the claim. The restore may have lost that too, so a receipt that forfeits the worker now does the same, as does an accusation in the contract.
+
+No rule can do more. Take two lost runs whose tenant never sends the witness again, one with true commitments and one with random points. Both leave the same stores, and notes that differ in nothing that can be checked. A rule that pays the first, as it must, pays the second.
+Only a replay before each `accepted` note would tell them apart, and the leader would then compute every proof itself.
+
 Notes of 80150ee have no costs, so their lost runs are still paid by hand. If the restored leader's clock is behind by more than the outage took, the last answers are not covered.
 
 **Cost.** About 150 bytes in each `accepted` note, and one call for each open run when a worker joins. A worker of 80150ee would drop `terms` as it stores a note, and so break the signature. It is sent none.
 
-**Tests.** `accepted_work_of_a_lost_run_is_owed` in `crates/service/cli/tests/operator/earnings.rs` makes two real restores, of which one keeps the run. The unit tests of `protocol`'s `claim.rs` break each condition.
+**Tests.** `accepted_work_of_a_lost_run_is_owed` in `crates/service/cli/tests/operator/earnings.rs` makes two real restores, of which one keeps the run. The unit tests of `protocol`'s `claim.rs` break each condition, and `a_lost_run_owes_nothing_to_a_worker_whom_any_receipt_forfeits` is in `hearing.rs`.
