@@ -9,6 +9,10 @@ use alloy_primitives::{B256, Bytes, Keccak256, U256, keccak256};
 use serde::Serialize;
 use shardproof_circuit::Digest;
 use shardproof_protocol::api::PublishedProof;
+use shardproof_verifier::{ContractForm, MAX_TRANSACTION_GAS, Proof, VerifyingKey};
+
+/// Nodes pass on no longer one.
+pub(crate) const MAX_TRANSACTION_BYTES: usize = 128 << 10;
 
 /// A published batch that the contract will never take.
 #[derive(Clone, Debug, Serialize, thiserror::Error)]
@@ -97,6 +101,17 @@ impl Batch {
 
     pub(crate) fn bytes(&self) -> usize {
         self.proof.len() + 32 * self.inputs.len()
+    }
+
+    /// What makes it too large for an ordinary transaction, if anything does.
+    pub(crate) fn excess(&self, key: &VerifyingKey) -> Option<String> {
+        if self.bytes() > MAX_TRANSACTION_BYTES {
+            return Some("has over 128 KiB".into());
+        }
+        let (stacking, _) = Proof::from_bytes(key, &self.proof).ok()?.shape(key)?;
+        let gas = ContractForm::of(key).gas(key, stacking);
+        // That may be a little low, and the verifier's caller needs gas too.
+        (gas + gas / 8 > MAX_TRANSACTION_GAS).then(|| format!("takes about {gas} gas to verify"))
     }
 
     /// What its bytes alone cost a transaction (EIP-7623).

@@ -3,7 +3,8 @@
 use std::fs;
 
 use serde_json::{Value, json};
-use shardproof_verifier::solidity_verifier;
+use shardproof_circuit::{Builder, Expr, Requirement, Width};
+use shardproof_verifier::{Fr, solidity_verifier};
 
 use crate::let_relays_look;
 use crate::rig::{Rig, eventually, said};
@@ -114,4 +115,25 @@ async fn a_statement_survives_a_crash_a_race_and_reorganizations() {
     anvil.mine(2).await;
     eventually("it is reported again", async || reported(&said(&relay)).0 == [0, 0]).await;
     assert_eq!(rig.recorded(&registry).await.len(), 1);
+}
+
+#[tokio::test]
+async fn a_short_batch_of_too_much_gas_is_explained_though_the_node_gives_no_estimate() {
+    let (mut rig, mut builder) = (Rig::start().await, Builder::new());
+    let gate = builder.custom_gate(Width { fixed: 0, cells: 24 }, |_, cells| {
+        let multiple = |n: u64| (cells[0].clone() - cells[1].clone()) * Expr::constant(Fr::from(n));
+        (1..=1000).map(|n| Requirement::zero("equal", multiple(n))).collect()
+    });
+    let cells = [builder.public_input(1.into()); 24];
+    builder.enable(gate, &[], &cells);
+    let (circuit, witness) = builder.finish().unwrap();
+    circuit.write_to(rig.path("dear")).unwrap();
+    witness.write_to(rig.path("0.wtns")).unwrap();
+    rig.circuit = rig.client.register(&rig.path("dear"), None, |_| ()).await.unwrap().id;
+    rig.use_registry().await;
+    rig.submit(0, &[0; 43]).await;
+    rig.anvil.call("evm_setBlockGasLimit", json!([1 << 24])).await;
+    rig.anvil.mine(1).await;
+    let said = rig.run(1, "--until 1").await;
+    assert!(said.contains("never take batch 0: it takes about"), "{said}");
 }
