@@ -1,7 +1,6 @@
 //! All that earlier versions stored, as `tests/stored/record` packed it.
 
-#[path = "../common/recovery.rs"]
-mod recovery;
+mod manual;
 
 use std::fs;
 use std::path::Path;
@@ -13,7 +12,6 @@ use shardproof_lab::cluster::{Cluster, ClusterConfig, Role};
 
 use crate::common::Folder;
 use crate::rig::{in_repository, until};
-use recovery::LOSSES;
 
 fn unpacked(format: u8) -> Folder {
     let archive = in_repository(&format!("tests/stored/format-{format}.tar.gz"));
@@ -43,30 +41,30 @@ fn includes(now: &Value, then: &Value) -> bool {
 }
 
 /// Our coordinator on those stores, at first with no worker.
-struct Reopened {
-    cluster: Cluster,
-    folder: Folder,
+async fn reopen(folder: &Folder) -> Cluster {
+    let tenants = ["alice", "bob", "carol"].map(String::from);
+    let hosts = ["127.0.0.1".into()];
+    let credentials = Credentials::create(&folder.path("config"), &hosts, &tenants).unwrap();
+    let key = folder.path("coordinator-0").join(RECEIPT_KEY);
+    fs::copy(key, credentials.file(RECEIPT_KEY)).unwrap();
+    fs::create_dir(folder.path("workers")).unwrap();
+    fs::rename(folder.path("worker"), folder.path("workers/0")).unwrap();
+    fs::rename(folder.path("liar"), folder.path("workers/1")).unwrap();
+
+    let binary = Path::new(env!("CARGO_BIN_EXE_shardproof"));
+    let mut plan = ClusterConfig::new(binary, &folder.path(""), folder.path("powers"), vec![]);
+    plan.coordinator_command.push(format!("--srs={}", folder.path("pst").display()));
+    let cluster = Cluster::start(plan).await.unwrap();
+    cluster.leader_of(1).await.unwrap();
+    cluster
 }
 
-impl Reopened {
-    async fn start(folder: Folder) -> Self {
-        let tenants = ["alice", "bob", "carol"].map(String::from);
-        let hosts = ["127.0.0.1".into()];
-        let credentials = Credentials::create(&folder.path("config"), &hosts, &tenants).unwrap();
-        let key = folder.path("coordinator-0").join(RECEIPT_KEY);
-        fs::copy(key, credentials.file(RECEIPT_KEY)).unwrap();
-        fs::create_dir(folder.path("workers")).unwrap();
-        fs::rename(folder.path("worker"), folder.path("workers/0")).unwrap();
-        fs::rename(folder.path("liar"), folder.path("workers/1")).unwrap();
+struct Reopened<'a> {
+    cluster: &'a Cluster,
+    folder: &'a Folder,
+}
 
-        let binary = Path::new(env!("CARGO_BIN_EXE_shardproof"));
-        let mut plan = ClusterConfig::new(binary, &folder.path(""), folder.path("powers"), vec![]);
-        plan.coordinator_command.push(format!("--srs={}", folder.path("pst").display()));
-        let cluster = Cluster::start(plan).await.unwrap();
-        cluster.leader_of(1).await.unwrap();
-        Self { cluster, folder }
-    }
-
+impl Reopened<'_> {
     fn token(&self, who: &str) -> String {
         match who {
             "operator" => self.cluster.credentials.operator(&[]).unwrap().token,
@@ -91,7 +89,7 @@ impl Reopened {
     }
 
     async fn answers_as_it_did(&self, is_restored: bool) {
-        let answers = read_json(&self.folder, "answers.json");
+        let answers = read_json(self.folder, "answers.json");
         assert!(answers.as_array().unwrap().len() > 30);
         for answer in answers.as_array().unwrap() {
             let [who, path, body] = ["who", "path", "body"].map(|it| answer[it].as_str().unwrap());
@@ -142,7 +140,7 @@ impl Reopened {
         };
         until("its receipt", async || feed().as_array().unwrap().iter().any(is_last)).await;
         fs::write(self.folder.path("feed"), feed().to_string()).unwrap();
-        self.folder.run(0, &format!("tally --from 0 --signer {} feed", signer(&self.folder)));
+        self.folder.run(0, &format!("tally --from 0 --signer {} feed", signer(self.folder)));
         assert_eq!(self.run("operator", 0, "verdicts").as_array().unwrap().len(), 1);
     }
 
@@ -174,7 +172,7 @@ async fn so_do_those_of_format_9() {
 async fn stores_go_on(format: u8) {
     let folder = unpacked(format);
     fs::rename(folder.path("stores"), folder.path("coordinator-0")).unwrap();
-    let service = Reopened::start(folder).await;
+    let service = Reopened { cluster: &reopen(&folder).await, folder: &folder };
     service.answers_as_it_did(false).await;
     assert_eq!(service.run("alice", 0, "uploads")[0]["batch"], 8);
     service.carries_on().await;
@@ -193,7 +191,7 @@ async fn and_of_one_in_format_9() {
 async fn backup_goes_on(format: u8) {
     let folder = unpacked(format);
     folder.run(0, "restore --replace --from backup --dir coordinator-0");
-    let service = Reopened::start(folder).await;
+    let service = Reopened { cluster: &reopen(&folder).await, folder: &folder };
     service.answers_as_it_did(true).await;
     service.carries_on().await;
 }
@@ -213,25 +211,4 @@ fn files_are_good(folder: Folder) {
     assert_eq!(folder.run(0, "evidence verify evidence")["worker"], liar["address"]);
     let earnings = folder.run(0, &format!("earnings --dir worker --signer {}", signer(&folder)));
     assert!(includes(&earnings, &read_json(&folder, "earnings.json")), "{earnings}");
-}
-
-/// These stores have two cells, and every kind of data.
-async fn all_goes_on_after_the_loss_of(loss: &str) {
-    let folder = unpacked(9);
-    fs::rename(folder.path("stores"), folder.path("coordinator-0")).unwrap();
-    let service = Reopened::start(folder).await;
-    let coordinator = &service.cluster.coordinators[0];
-    recovery::lose_and_restore(coordinator, loss).await;
-    service.answers_as_it_did(loss != LOSSES[0]).await;
-    service.carries_on().await;
-    recovery::back_up(coordinator, &service.folder.path("next"));
-    let records = fs::read(service.folder.path("next/records")).unwrap();
-    assert!(String::from_utf8_lossy(&records).contains("revoked/"));
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn the_manual_recovers_every_kind_of_data_from_each_kind_of_loss() {
-    for loss in LOSSES {
-        all_goes_on_after_the_loss_of(loss).await;
-    }
 }

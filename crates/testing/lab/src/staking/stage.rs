@@ -99,22 +99,13 @@ fn paying(key: &Identity) -> (&'static str, String) {
 impl Stage {
     /// `dir` is an empty folder with an absolute path. `terms` are flags of `examples/market.mjs`.
     pub async fn set(binary: &Path, dir: &Path, repository: &Path, terms: &[&str]) -> Result<Self> {
-        let chain = Chain::start(repository, dir).await?;
-        let key_file = |name: &str| dir.join(format!("{name}.key"));
-        let (payer, mut keys) = (chain.account().await?, Vec::new());
-        for seat in 0..JUDGES {
-            let key = Identity::load_or_create(key_file(&format!("judge-{seat}")))?;
-            keys.push(chain.fund(key).await?);
-        }
-        let (address, contract) = chain.deploy(&payer, &keys, terms).await?;
-
-        let tickets = Identity::load_or_create(key_file("market"))?.address();
+        let tickets = Identity::load_or_create(dir.join("market.key"))?.address();
         let setup = OneMachine::new(binary, dir).setup(GATES)?;
         let mut plan = ClusterConfig::new(binary, dir, setup, TENANTS.map(String::from).into());
         plan.cells = TENANTS.len() as u32;
         plan.coordinator_command.extend(["--market".into(), tickets.to_string()]);
         let cluster = Cluster::start(plan).await?;
-        let (operator, file) = (cluster.operator()?, |name| cluster.credentials.file(name));
+        let operator = cluster.operator()?;
         until("each cell is there", async || Ok(operator.cells().await?.len() == TENANTS.len()))
             .await?;
         let mut tenants = Vec::new();
@@ -125,7 +116,28 @@ impl Stage {
             let (config, chunk) = (cluster.tenant(name)?, Some(GATES / CHUNKS));
             tenants.push(within(Tenant::register(name, config, generator, &circuit, chunk)).await?);
         }
+        Ok(Self { tenants, ..Self::around(cluster, binary, dir, repository, terms).await? })
+    }
 
+    /// The same, for a service that runs already. It has no `tenants`.
+    pub async fn around(
+        cluster: Cluster,
+        binary: &Path,
+        dir: &Path,
+        repository: &Path,
+        terms: &[&str],
+    ) -> Result<Self> {
+        let chain = Chain::start(repository, dir).await?;
+        let key_file = |name: &str| dir.join(format!("{name}.key"));
+        Identity::load_or_create(key_file("market"))?;
+        let (payer, mut keys) = (chain.account().await?, Vec::new());
+        for seat in 0..JUDGES {
+            let key = Identity::load_or_create(key_file(&format!("judge-{seat}")))?;
+            keys.push(chain.fund(key).await?);
+        }
+        let (address, contract) = chain.deploy(&payer, &keys, terms).await?;
+
+        let (operator, file) = (cluster.operator()?, |name| cluster.credentials.file(name));
         let listen = format!("127.0.0.1:{}", free_port()?);
         let market_url = format!("http://{listen}");
         let variables = vec![
@@ -168,7 +180,7 @@ impl Stage {
             judges,
             cluster,
             operator,
-            tenants,
+            tenants: Vec::new(),
             contract,
             address,
             payer,
