@@ -90,16 +90,8 @@ pub struct Keep {
 impl Keep {
     /// What the jobs and runs of these records need. An open upload is not acknowledged.
     pub fn of_jobs(records: &Records) -> Self {
-        let jobs = records.ledger.tenants.values().flat_map(|tenant| tenant.jobs.values());
-        let witnesses = jobs.filter(|job| job.has_witness()).flat_map(|job| &job.witness);
-        let runs = records.proving.journals.values().map(|journal| journal.record.inputs.upload);
-        let doubts = records.proving.doubts.values().map(|doubt| doubt.upload);
-        let calculators = records.ledger.tenants.values().flat_map(|it| it.calculators.values());
-        let for_spans = records.ledger.tenants.values().flat_map(|it| it.kept.values());
-        let kept = witnesses.map(|it| it.upload).chain(calculators.map(|it| it.upload));
-        let kept = kept.chain(for_spans.map(|it| it.upload));
         Self {
-            uploads: kept.chain(runs).chain(doubts).collect(),
+            uploads: crate::needs::of_records(records).map(|(upload, ..)| upload).collect(),
             journals: records.proving.journals.keys().copied().collect(),
             is_doubtful: records.may_name_blobs,
         }

@@ -11,6 +11,7 @@ pub mod instruments;
 pub mod keys;
 pub mod ledger;
 mod lots;
+pub mod needs;
 pub mod panics;
 pub mod proofs;
 pub mod proving;

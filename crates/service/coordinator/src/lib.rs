@@ -34,7 +34,7 @@ mod verdict_pages;
 mod workshop;
 
 pub use shardproof_state::{
-    core, fleet, keys, ledger, panics, proofs, proving, records, setback, spec, time,
+    core, fleet, keys, ledger, needs, panics, proofs, proving, records, setback, spec, time,
 };
 
 pub use self::{

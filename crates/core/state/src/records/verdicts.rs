@@ -102,6 +102,11 @@ impl Verdicts {
         }
     }
 
+    /// The pages whose convicts are not listed.
+    pub fn unlisted_pages(&self) -> Vec<u64> {
+        (0..self.pages).filter(|page| !self.listed.contains(page)).collect()
+    }
+
     /// Those that the metadata store lacks. Each is given once.
     pub fn take_new_lists(&mut self) -> Vec<Write> {
         std::mem::take(&mut self.new_lists)

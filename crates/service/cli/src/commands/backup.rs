@@ -66,7 +66,7 @@ pub fn run(Args { out, seen_marks, store }: Args, output: Output) -> Result<Outc
     }
     lines.extend(lacking_lines(&copied.spared).map(|line| line + ", which no live job needs"));
     lines.extend(lacking_lines(&copied.given_up).map(|line| line + ", which a restore gave up"));
-    lines.extend(lacking_lines(&copied.lacking));
+    lines.extend(lacking_lines(&copied.lacking).chain(cure_for_keys(&copied.lacking)));
     let behind = "it lacks whatever came after these records: a coordinator here has seen later \
                   marks, so both stores have been put back. Keep the earlier backup";
     lines.extend(copied.behind.then(|| behind.into()));
@@ -110,6 +110,11 @@ async fn copy(cell: &Cell, out: &Path) -> Result<Unfinished> {
 
 pub(super) fn lacking_lines(keys: &BTreeSet<String>) -> impl Iterator<Item = String> {
     keys.iter().map(|key| format!("found no sound copy of {key}"))
+}
+
+pub(super) fn cure_for_keys(lacking: &BTreeSet<String>) -> Option<String> {
+    let cure = "the circuits that have those keys must be registered again";
+    lacking.iter().any(|blob| blob.contains("keys/")).then(|| cure.into())
 }
 
 fn save_receipt_key(file: &Path, backup: &Path) -> Result<()> {

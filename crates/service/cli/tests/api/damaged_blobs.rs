@@ -5,13 +5,14 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use futures::future::join_all;
-use shardproof_circuit::Digest;
+use shardproof_circuit::{Builder, Digest};
 use shardproof_client::Slicing;
 use shardproof_coordinator::{keys, records::key};
 use shardproof_lab::cluster::Role;
 use shardproof_lab::damage::make_unreadable;
 use shardproof_protocol::api::{ErrorCode, FailureCode};
 use shardproof_prover::CutKey;
+use shardproof_verifier::Fr;
 
 use crate::service::{MIXED, SMALL, Service, Shape, by, eventually};
 
@@ -222,6 +223,55 @@ async fn no_one_bad_file_loses_an_acknowledged_witness() {
     for batch in batches {
         service.proved(batch, batch).await;
     }
+}
+
+#[tokio::test]
+async fn a_restore_mends_either_copy_of_a_pack_from_the_other() {
+    let service = Service::start(Shape { workers: 0, ..SMALL }).await;
+    service.folder.run(0, "backup --dir cluster/coordinator-0 --out backup");
+    service.submit_each(0..2 * HARMS.len() as u64).await;
+    service.cluster.coordinators[0].process.kill();
+    let mut harmed = Vec::new();
+    for (at, upload) in fs::read_dir(service.blob(keys::UPLOADS)).unwrap().enumerate() {
+        let file = a_pack_in(&upload.unwrap().path())[at % 2].clone();
+        harmed.push((fs::read(&file).unwrap(), file.clone()));
+        HARMS[at / 2](&file);
+    }
+    service.folder.run(0, "restore --dir cluster/coordinator-0 --from backup");
+    for (sound, file) in harmed {
+        assert!(fs::read(&file).is_ok_and(|it| it == sound), "{}", file.display());
+    }
+}
+
+#[tokio::test]
+async fn a_proof_in_a_blob_keeps_its_bytes_with_one_bad_file_or_when_it_is_made_again() {
+    let (service, mut builder) = (Service::start(SMALL).await, Builder::new());
+    let inputs = Vec::from_iter((1..=120).map(|it| builder.public_input(-Fr::from(it))));
+    inputs.into_iter().reduce(|sum, it| builder.add(sum, it));
+    let (circuit, witness) = builder.finish().unwrap();
+    let (files, alice) = (["wide", "wide.wtns"].map(|it| service.folder.path(it)), &service.alice);
+    circuit.write_to(&files[0]).unwrap();
+    witness.write_to(&files[1]).unwrap();
+    let circuit = alice.register(&files[0], None, |_| ()).await.unwrap().id;
+    let prove = async |batch| {
+        alice.submit(circuit, batch, &files[1], <_>::default()).await.unwrap();
+        service.settled(batch).await;
+        alice.proof(batch).await.unwrap().proof
+    };
+    let proof = prove(0).await;
+    let copies = fs::read_dir(service.blob(keys::PROOFS)).unwrap().map(|it| it.unwrap().path());
+    let copies = Vec::from_iter(copies);
+    let sound = fs::read(&copies[0]).unwrap();
+    let served = async || service.impatient("alice").proof(0).await.map(|it| it.proof);
+    for (file, harm) in copies.iter().flat_map(|file| HARMS.map(|harm| (file, harm))) {
+        harm(file);
+        assert!(served().await.unwrap() == proof);
+        fs::write(file, &sound).unwrap();
+    }
+    copies.iter().for_each(|file| flip(file));
+    assert_eq!(crate::service::code(served().await), ErrorCode::Unavailable);
+    assert!(prove(1).await == proof && served().await.unwrap() == proof);
+    assert!(copies.iter().all(|file| fs::read(file).unwrap() == sound));
 }
 
 #[tokio::test]

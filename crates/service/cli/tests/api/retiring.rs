@@ -1,13 +1,19 @@
 //! Retiring a circuit frees its place and its shards, and loses nothing that was published.
 
+use std::sync::Arc;
+use std::time::Duration;
+
 use shardproof_circuit::Digest;
-use shardproof_coordinator::keys;
+use shardproof_coordinator::{backup::back_up, keys};
 use shardproof_lab::cluster::Role;
 use shardproof_lab::operator::check_evidence;
 use shardproof_protocol::api::ErrorCode;
 use shardproof_prover::CutKey;
+use shardproof_store::{Blobs, SeenMarks};
+use tokio::sync::Notify;
 
 use crate::bad_input::r1cs;
+use crate::lone::OnS3;
 use crate::mending::rogue;
 use crate::service::{SMALL, Service, Shape, code, eventually};
 
@@ -101,7 +107,7 @@ async fn a_retired_circuit_loses_its_calculator_and_a_recut_has_its_verifying_ke
 async fn a_delete_that_lands_after_the_next_registration_loses_no_shard() {
     let service = Service::start(SMALL).await;
     let shards = Vec::from_iter(service.shard_digests().await.into_iter().map(keys::key));
-    let blobs = shardproof_store::Blobs::in_folder(service.blob("")).unwrap();
+    let blobs = Blobs::in_folder(service.blob("")).unwrap();
     for batch in 0..2 {
         let mut deleted = blobs.list("").await.unwrap();
         deleted.retain(|name| shards.iter().any(|shard| name.contains(shard)));
@@ -116,4 +122,47 @@ async fn a_delete_that_lands_after_the_next_registration_loses_no_shard() {
         service.submit(batch, batch).await.unwrap();
         service.proved(batch, batch).await;
     }
+}
+
+#[tokio::test]
+async fn nor_does_a_restore_call_such_a_shard_lost() {
+    let service = Service::start(Shape { workers: 0, ..SMALL }).await;
+    let shards = service.shard_digests().await;
+    service.alice.retire(service.circuit).await.unwrap();
+    eventually("the deletion", async || service.stored(LEADER, &shards) == 0).await;
+    service.folder.run(0, &format!("backup --dir {LEADER} --out backup"));
+    service.register_again().await;
+    service.cluster.coordinators[0].process.kill();
+    std::fs::remove_file(service.blob(&keys::key(shards[0]))).unwrap();
+    service.folder.run(0, &format!("restore --dir {LEADER} --from backup"));
+    assert_eq!(service.stored(LEADER, &shards), shards.len());
+}
+
+/// The backup stands still at its first write, when it has its records and lacks the calculator too.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_backup_lacks_nothing_though_the_next_leader_retires_its_circuit() {
+    let site = OnS3::start(Shape { workers: 0, ..SMALL }).await;
+    let (service, (metadata, blobs)) = (&site.service, site.config.open().await.unwrap());
+    let sum = service.register_sum("alice").await;
+    service.submit(0, 0).await.unwrap();
+    let (has_written, seen) = (Arc::new(Notify::new()), SeenMarks::default());
+    let writes = has_written.clone();
+    let to = Blobs::in_folder(service.folder.path("backup")).unwrap();
+    let to = to.watched(move || writes.notify_one());
+    let mut backup = Box::pin(back_up(&*metadata, &blobs, &seen, &to));
+    tokio::select! {
+        biased;
+        () = has_written.notified() => {}
+        ended = &mut backup => panic!("{:?}", ended.err()),
+    }
+    let stored_keys = async || blobs.list("keys").await.unwrap().len();
+    let before = stored_keys().await;
+    site.coordinator().process.restart().unwrap();
+    service.alice.retire(sum).await.unwrap();
+    // The collector has a round every three seconds.
+    tokio::time::sleep(Duration::from_secs(4)).await;
+
+    let copied = backup.await.unwrap().finish().await.unwrap();
+    assert!(copied.lacking.is_empty() && copied.spared.is_empty(), "{copied:?}");
+    eventually("the deletion", async || stored_keys().await < before).await;
 }

@@ -4,6 +4,7 @@
 //! and one that a tenant could write is read only as far as its record says. So a copy is known to
 //! be whole, or says what it lacks.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Mutex, MutexGuard};
 
@@ -19,10 +20,9 @@ use shardproof_store::{Archive, Blobs, Deployment, Error, FORMAT, Worth, part_ke
 use crate::core::Keep;
 use crate::evidence;
 use crate::keys::{self, SliceRef};
+use crate::needs::{self, Contents, Need};
 use crate::opening::worth;
-use crate::records::{
-    Cause, JobRecord, Manifest, Records, Stage, Stored, Verdicts, decode, encode, key,
-};
+use crate::records::{JobRecord, Manifest, Records, Stored, Verdicts, decode, encode, key};
 use crate::sources;
 
 const AT_ONCE: usize = 16;
@@ -51,20 +51,11 @@ pub struct Copied {
     pub behind: bool,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Need {
-    /// It can be made again, or may have been collected.
-    Wanted,
-    /// No live job needs it, but it cannot be made again.
-    Witness,
-    Required,
-}
-
 /// Gives `to` a sound copy of each blob, unless it has one.
 pub struct Copier {
     from: Option<Blobs>,
     to: Blobs,
-    /// What `to` had at the start.
+    /// What `to` had at the start, if only as a copy that it falls back on.
     present: BTreeSet<String>,
     /// What either says was given up.
     accepted: BTreeSet<String>,
@@ -80,7 +71,7 @@ pub struct Copier {
 impl Copier {
     /// With no `from`, it only checks.
     pub async fn new(from: Option<Blobs>, to: Blobs, deployment: Deployment) -> Result<Self> {
-        let present = to.list("").await?.into_iter().collect();
+        let present = to.readable().await?;
         let mut accepted = BTreeSet::new();
         for blobs in from.iter().chain([&to]) {
             accepted.extend(given_up(blobs).await?);
@@ -94,8 +85,8 @@ impl Copier {
         Self { format, ..self }
     }
 
-    /// Takes the records of the backup that `from` is. Later ones expect some of them in the archive.
-    pub fn with_records_of_backup(mut self, records: &Records) -> Self {
+    /// Takes earlier records, such as a backup's. Later ones expect some of them in the archive.
+    pub fn with_unarchived(mut self, records: &Records) -> Self {
         for (name, tenant) in &records.ledger.tenants {
             for (&batch, job) in tenant.jobs.iter().filter(|(_, job)| job.is_final()) {
                 self.unarchived.insert(key::job(name, batch), encode(job));
@@ -113,51 +104,30 @@ impl Copier {
 
     /// What is collected once its job has ended.
     pub async fn witnesses_and_journals(&self, records: &Records) -> Result<()> {
-        let mut uploads = BTreeMap::new();
-        for (run, journal) in &records.proving.journals {
-            let inputs = &journal.record.inputs;
-            let (_, need) =
-                uploads.entry(inputs.upload).or_insert((&inputs.manifest, Need::Wanted));
-            let awaits_audit = match journal.record.is_proved() {
-                true => journal.heads().attempt() > 1,
-                false => !journal.entries.is_empty(),
-            };
-            if awaits_audit && !records.proving.unsolved.contains(run) {
-                *need = Need::Witness;
-            }
+        for journal in records.proving.journals.values() {
             let bodies = journal.entries.iter().flatten().map(|it| &it.body);
             each(bodies, async |body| Ok(self.stored(body, Need::Wanted).await.map(drop)?)).await?;
         }
-        // Without these, a batch is a span by itself.
-        for kept in records.ledger.tenants.values().flat_map(|tenant| tenant.kept.values()) {
-            uploads.insert(kept.upload, (&kept.manifest, Need::Witness));
+        let (mut needed, mut whole) = (Vec::from_iter(needs::of_records(records)), BTreeSet::new());
+        let mut parts = BTreeMap::<_, Vec<_>>::new();
+        needed.sort_by_key(|&(.., need)| Reverse(need));
+        for (upload, contents, need) in needed {
+            match contents {
+                _ if whole.contains(&upload) => {}
+                Contents::Witness(manifest) => {
+                    let Some(manifest) = self.stored(manifest, need).await? else { continue };
+                    self.slices(upload, decode::<Manifest>(&manifest)?.slices, need).await?;
+                    whole.insert(upload);
+                }
+                Contents::Slices(slices) => parts.entry((upload, need)).or_default().extend(slices),
+                Contents::Calculator(it) => {
+                    self.blob(&it.blobs(), u64::MAX, need, hashes_to(it.digest)).await?;
+                }
+            }
         }
-        for job in records.ledger.tenants.values().flat_map(|tenant| tenant.jobs.values()) {
-            let Some(witness) = &job.witness else { continue };
-            let need = match &job.stage {
-                Stage::Live { .. } => Need::Required,
-                // Its tenant has been told to send it again.
-                Stage::Failed(why) if why.cause == Cause::WitnessLost => Need::Wanted,
-                _ => Need::Witness,
-            };
-            uploads.extend(witness.manifest.as_ref().map(|it| (witness.upload, (it, need))));
-        }
-        // A doubted reply can outlast its run, and needs only the slices of its chunk.
-        let mut doubted = BTreeMap::<_, Vec<_>>::new();
-        for doubt in records.proving.doubts.values() {
-            doubted.entry(doubt.upload).or_default().extend(&doubt.slices);
-        }
-        for (upload, (manifest, need)) in uploads {
-            let Some(manifest) = self.stored(manifest, need).await? else { continue };
-            doubted.remove(&upload);
-            self.slices(upload, decode::<Manifest>(&manifest)?.slices, need).await?;
-        }
-        for (upload, slices) in doubted {
-            self.slices(upload, slices, Need::Wanted).await?;
-        }
-        // A calculator is collected once it is replaced.
-        for it in records.ledger.tenants.values().flat_map(|tenant| tenant.calculators.values()) {
-            self.blob(&it.blobs(), u64::MAX, Need::Required, hashes_to(it.digest)).await?;
+        // Together, since a pack is copied only as far as the slices that are asked for.
+        for ((upload, need), slices) in parts {
+            self.slices(upload, slices, need).await?;
         }
         self.spares(&Keep::of_jobs(records)).await
     }
@@ -187,10 +157,8 @@ impl Copier {
         let circuits = tenants.values().flat_map(|tenant| {
             tenant.circuits.iter().map(|(&id, cut)| (id, cut.key, tenant.retired.contains_key(&id)))
         });
-        // The leader too keeps a retired circuit's keys for as long as one of these names them.
-        let of_runs = records.proving.journals.values().map(|it| it.record.inputs.cut);
-        let on_trial: BTreeSet<_> =
-            of_runs.chain(records.proving.doubts.values().map(|it| it.cut)).collect();
+        let on_trial =
+            needs::cuts(records.proving.journals.values(), records.proving.doubts.values());
         let mut done = BTreeSet::new();
         for (circuit, cut, is_retired) in BTreeSet::from_iter(circuits) {
             let names = [keys::key(cut), keys::cut_key_copy(cut)];
@@ -393,7 +361,8 @@ impl Copier {
                 slice.is_some_and(|slice| Digest::of(slice) == digest)
             })
         };
-        Ok(self.blob(&[part_key(&name, 0..end)], u64::MAX, need, is_sound).await.map(drop)?)
+        let names = Vec::from_iter(self.to.copies_of(&name).map(|it| part_key(&it, 0..end)));
+        Ok(self.blob(&names, u64::MAX, need, is_sound).await.map(drop)?)
     }
 
     async fn stored(&self, stored: &Stored, need: Need) -> Result<Option<Bytes>, Error> {
@@ -568,5 +537,9 @@ mod tests {
         copier.witnesses_and_journals(&records).await.unwrap();
         assert_eq!(to.get(&keys::slice(upload, &slice), digest).await.unwrap(), "cd");
         assert_eq!(to.get(&spare, digest).await.unwrap(), "cd");
+
+        let checker = Copier::new(None, Blobs::in_memory(), Deployment::default()).await.unwrap();
+        checker.witnesses_and_journals(&records).await.unwrap();
+        assert_eq!(checker.finish().witnesses, [keys::pack(upload, pack)].into(), "it is a loss");
     }
 }

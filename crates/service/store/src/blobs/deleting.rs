@@ -26,6 +26,11 @@ fn day(now: Duration) -> u64 {
     now.as_secs() / 86_400
 }
 
+/// The key whose insurance this blob is, if it is any.
+pub(super) fn insured_by(name: &str) -> Option<&str> {
+    Some(name.strip_prefix(INSURED)?.strip_prefix('/')?.rsplit_once('/')?.0)
+}
+
 impl Blobs {
     /// Must come before any of these keys is [retired](Self::retire). `now` is the time since 1970.
     pub async fn announce_deletes(&self, keys: &[String], now: Duration) -> Result<(), Error> {

@@ -1,9 +1,12 @@
 //! A witness cannot be made again. S3 keeps its own copies, so only the embedded store writes each
 //! pack twice. Readers and writers see one blob.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use shardproof_writes::PACK_INFIX;
 
+use super::deleting::insured_by;
 use super::{Backend, Blobs, copies, copy_key, split_key};
 use crate::Error;
 
@@ -12,6 +15,20 @@ impl Blobs {
         matches!(&*self.backend, Backend::Folder(folder) if folder.is_embedded())
             && key.contains(PACK_INFIX)
             && !key.contains(copies::SUFFIX)
+    }
+
+    /// The names under which a put of this key stores it.
+    pub fn copies_of(&self, key: &str) -> impl Iterator<Item = String> {
+        [key.into()].into_iter().chain(self.is_mirrored(key).then(|| copy_key(key)))
+    }
+
+    /// Every blob's key, and each key whose read would fall back on one of those.
+    pub async fn readable(&self) -> Result<BTreeSet<String>, Error> {
+        let listed = self.list("").await?;
+        let mirrored = listed.iter().filter_map(|it| it.strip_suffix(copies::SUFFIX));
+        let others = (mirrored.filter(|it| self.is_mirrored(it)))
+            .chain(listed.iter().filter_map(|it| insured_by(it)));
+        Ok(others.map(String::from).chain(listed.iter().cloned()).collect())
     }
 
     /// Reads the second copy after any failure, and mends the first. The part is lost only if both are.

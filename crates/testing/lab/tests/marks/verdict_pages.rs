@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use shardproof_circuit::Digest;
 use shardproof_coordinator::records::{VERDICTS_A_PAGE, key, put};
+use shardproof_coordinator::{Restore, host::OperatingSystem};
 use shardproof_protocol::api::ErrorCode::{Forbidden, Unavailable};
 use shardproof_protocol::{Id, JobName};
-use shardproof_store::Write;
+use shardproof_store::{MARKS, Write};
 use tokio::time::sleep;
 
 use crate::bucket::Fate;
@@ -111,6 +112,23 @@ async fn the_filter_of_format_8_keeps_only_the_convicts_of_an_unread_page_out() 
             assert_eq!(knock(&leader, convict).await, Err(Unavailable));
         }
         assert_eq!(knock(&leader, identity(HONEST).address()).await, Ok(()));
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_from_the_archive_alone_lists_the_convicts_of_each_page() {
+    let (mut site, empty) = (with_an_archived_page().await, Site::new().await);
+    site.bucket.contents().delete_prefix(MARKS).await.unwrap();
+    site.metadata = empty.metadata.clone();
+    let term = site.metadata.lead("").await.unwrap();
+    let restore = Restore { accept_loss: true, replace: true, ..Restore::default() };
+    restore.run(term.clone(), site.bucket.blobs(), &OperatingSystem).await.unwrap();
+    term.resign().await;
+    spoil_the_page(&site);
+    site.lead(async |leader| {
+        assert_eq!(knock(&leader, identity(HONEST).address()).await, Ok(()));
+        assert_eq!(knock(&leader, identity(0).address()).await, Err(Forbidden));
     })
     .await;
 }

@@ -24,6 +24,14 @@ async fn run(service: &Service, stores: &StoreConfig, status: i32, command: &str
     serde_json::from_slice(&output.stdout).unwrap()
 }
 
+fn lose_all_records(service: &Service) {
+    service.cluster.coordinators[0].process.kill();
+    fs::remove_dir_all(service.blob(shardproof_store::MARKS)).unwrap();
+    for file in ["metadata.redb", "metadata.copy.redb"] {
+        fs::remove_file(service.disk(file)).unwrap();
+    }
+}
+
 fn lose_the_bucket(service: &Service) {
     service.cluster.coordinators[0].process.kill();
     fs::remove_dir_all(service.blob("")).unwrap();
@@ -104,11 +112,7 @@ async fn a_restore_from_the_archive_alone_revives_no_retired_circuit() {
     let (stores, shard) = (&service.stores(), keys::key(service.cut_key().await.chunks[0].shard));
     service.alice.retire(service.circuit).await.unwrap();
     eventually("the deletion", async || !service.blob(&shard).exists()).await;
-    service.cluster.coordinators[0].process.kill();
-    fs::remove_dir_all(service.blob(shardproof_store::MARKS)).unwrap();
-    for file in ["metadata.redb", "metadata.copy.redb"] {
-        fs::remove_file(service.disk(file)).unwrap();
-    }
+    lose_all_records(service);
     assert!(run_on(stores, &["restore", "--replace", "--accept-loss"]).await.status.success());
     service.cluster.coordinators[0].process.restart().unwrap();
     assert_eq!(service.alice.circuits().await.unwrap(), []);
@@ -131,4 +135,37 @@ async fn a_restore_goes_round_a_copy_of_the_records_or_of_evidence_that_gives_er
     run(service, stores, 0, "restore --replace --from backup").await;
     service.cluster.coordinators[0].process.restart().unwrap();
     operator.evidence(evidence).await.unwrap();
+}
+
+#[tokio::test]
+async fn what_a_restore_from_the_archive_alone_gave_up_fails_no_backup_either() {
+    let service = &Service::start(Shape { flags: "--recent-batches 1", ..NO_WORKERS }).await;
+    for batch in 0..4 {
+        service.alice.skip(batch).await.unwrap();
+    }
+    service.await_archive(&key::job("alice", 2)).await;
+    lose_all_records(service);
+    for folder in ["archive", "archive/copy"] {
+        fs::remove_file(service.blob(&format!("{folder}/{}", key::job("alice", 0)))).unwrap();
+    }
+    let stores = &service.stores();
+    assert!(run_on(stores, &["restore", "--replace", "--accept-loss"]).await.status.success());
+    service.cluster.coordinators[0].process.restart().unwrap();
+    service.alice.skip(3).await.unwrap();
+    run(service, stores, 0, "backup --out backup").await;
+    assert_eq!(code(service.impatient("alice").status(0).await), ErrorCode::Conflict);
+}
+
+/// A backup of format 8 deleted the only note that a circuit was given up, and left just this.
+#[tokio::test]
+async fn shards_that_no_note_gives_up_fail_each_backup_until_a_restore_accepts_that() {
+    let service = &Service::start(NO_WORKERS).await;
+    let stores = &service.stores();
+    for chunk in service.cut_key().await.chunks {
+        fs::remove_file(service.blob(&keys::key(chunk.shard))).unwrap();
+    }
+    run(service, stores, 1, "backup --out monday").await;
+    service.cluster.coordinators[0].process.kill();
+    run(service, stores, 0, "restore --accept-loss --from monday").await;
+    run(service, stores, 0, "backup --out tuesday").await;
 }
