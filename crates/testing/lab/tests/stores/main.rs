@@ -10,6 +10,7 @@ mod operations;
 mod power;
 mod security;
 mod transfers;
+mod two_faults;
 mod upgraded;
 
 use std::time::Duration;

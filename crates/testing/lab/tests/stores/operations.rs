@@ -380,6 +380,17 @@ async fn end_child(member: &Member, argument: &str) {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn an_old_disk_makes_no_quorum_with_a_member_that_was_cut_off() {
     let (_dir, stores) = cluster().await;
+    commit_behind_the_third_and_roll_the_second_back(&stores).await;
+    stores.etcd[1].restart().unwrap();
+    let metadata = stores.config().open().await.unwrap().0;
+    assert!(matches!(metadata.leader().await, Err(Error::Unavailable(_))));
+    stores.etcd[0].restart().unwrap();
+    stores.ready().await.unwrap();
+    assert_eq!(records(&stores.config()).await, [record("k", "v")]);
+}
+
+/// Afterwards only the third runs.
+pub async fn commit_behind_the_third_and_roll_the_second_back(stores: &Stores) {
     let [first, second, third] = &stores.etcd[..] else { panic!("three members") };
     let old = second.disk().with_extension("old");
     stores.etcd.iter().for_each(Member::kill);
@@ -394,11 +405,6 @@ async fn an_old_disk_makes_no_quorum_with_a_member_that_was_cut_off() {
     second.wipe().unwrap();
     copy(&old, second.disk());
     third.resume(None).unwrap();
-    second.restart().unwrap();
-    assert!(matches!(metadata.leader().await, Err(Error::Unavailable(_))));
-    first.restart().unwrap();
-    stores.ready().await.unwrap();
-    assert_eq!(records(&stores.config()).await, [record("k", "v")]);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

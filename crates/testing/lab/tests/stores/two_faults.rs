@@ -1,0 +1,104 @@
+//! Two members of three are away, or have lost their past.
+
+use std::fs;
+
+use shardproof_lab::stores::{Member, Stores};
+use shardproof_store::Error;
+
+use crate::{cluster, contents, eventually, raw, record, records};
+
+fn has_said(member: &Member, words: &str) -> bool {
+    fs::read_to_string(member.process().log()).unwrap().contains(words)
+}
+
+/// Node 0 runs, and lacks "blob". The two that have it are down.
+async fn put_behind_the_first(stores: &Stores) {
+    stores.garage[0].kill();
+    stores.config().open().await.unwrap().1.put("blob", contents("blob", 10)).await.unwrap();
+    stores.garage.iter().for_each(Member::kill);
+    stores.garage[0].resume(None).unwrap();
+}
+
+/// As when the disks are not mounted yet.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn two_empty_nodes_deny_no_blob_and_serve_once_a_disk_is_back() {
+    let (_dir, stores) = cluster().await;
+    put_behind_the_first(&stores).await;
+    let (holders, aside) = (&stores.garage[1..], |it: &Member| it.disk().with_extension("aside"));
+    for node in holders {
+        fs::rename(node.disk(), aside(node)).unwrap();
+        node.restart().unwrap();
+    }
+    let has_decided = |node| has_said(node, "is empty too") || has_said(node, "caught up");
+    eventually("both decide", async || holders.iter().all(has_decided)).await;
+    assert!(!holders.iter().any(|node| has_said(node, "caught up")));
+
+    holders[0].wipe().unwrap();
+    fs::rename(aside(&holders[0]), holders[0].disk()).unwrap();
+    holders[0].restart().unwrap();
+    stores.ready().await.unwrap();
+    let last = stores.config_through(2).open().await.unwrap().1;
+    assert_eq!(raw(&last, "blob").await, Ok(contents("blob", 10)));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn or_once_the_operator_gives_both_disks_up() {
+    let (_dir, stores) = cluster().await;
+    let first = stores.config_through(0).open().await.unwrap().1;
+    first.put("blob", contents("blob", 100_000)).await.unwrap();
+    eventually("the first has it", async || raw(&first, "blob").await.is_ok()).await;
+    stores.garage[0].restart().unwrap();
+    stores.ready().await.unwrap();
+    stores.garage[1..].iter().for_each(|node| node.wipe().unwrap());
+    stores.garage[1].restart().unwrap();
+    stores.garage[2].rejoin().unwrap();
+    stores.ready().await.unwrap();
+    stores.garage[0].kill();
+    let blobs = stores.config().open().await.unwrap().1;
+    assert_eq!(raw(&blobs, "blob").await, Ok(contents("blob", 100_000)));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_that_is_catching_up_makes_no_majority_for_our_only_endpoint() {
+    let (_dir, stores) = cluster().await;
+    put_behind_the_first(&stores).await;
+    stores.garage[1].wipe().unwrap();
+    stores.garage[1].restart().unwrap();
+    let own_disk = stores.config_through(0).open().await.unwrap().1;
+    eventually("the two are linked", async || own_disk.put("other", "".into()).await.is_ok()).await;
+    let mut config = stores.config();
+    config.s3.truncate(1);
+    let only = config.open().await.unwrap().1.hasty();
+    let (read, listed) = tokio::join!(raw(&only, "blob"), only.list(""));
+    for answer in [read.map(drop), listed.map(drop)] {
+        assert!(matches!(answer, Err(Error::Unavailable(_))), "{answer:?}");
+    }
+    stores.garage[2].restart().unwrap();
+    eventually("it is served", async || raw(&only, "blob").await.is_ok()).await;
+}
+
+/// A machine that is rolled back with its memory votes at once on its old disk, as after `resume`.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known issue")]
+async fn a_write_outlasts_one_holder_that_is_down_and_one_that_is_rolled_back_with_its_memory() {
+    let (_dir, stores) = cluster().await;
+    crate::operations::commit_behind_the_third_and_roll_the_second_back(&stores).await;
+    stores.etcd[1].resume(None).unwrap();
+    let metadata = stores.config().open().await.unwrap().0;
+    eventually("two are a quorum", async || metadata.leader().await.is_ok()).await;
+    assert!(records(&stores.config()).await == [record("k", "v")], "known issue: it is lost");
+}
+
+/// The second cannot tell this from `an_old_disk_makes_no_quorum_with_a_member_that_was_cut_off`.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known issue")]
+async fn a_sound_member_that_restarts_while_another_is_gone_serves_by_itself() {
+    let (_dir, stores) = cluster().await;
+    let (metadata, second) = (stores.config().open().await.unwrap().0, &stores.etcd[1]);
+    stores.etcd[0].kill();
+    second.restart().unwrap();
+    let log = || fs::read_to_string(second.process().log()).unwrap();
+    let keeps_waiting = || log().matches("waiting for both other members").count() > 3;
+    eventually("an outcome", async || keeps_waiting() || metadata.leader().await.is_ok()).await;
+    assert!(metadata.leader().await.is_ok(), "known issue: it waits for the third or the operator");
+}
