@@ -55,14 +55,29 @@ pub(super) struct Later {
     pub(super) is_anchored: bool,
     /// That of the latest term. A new metadata store would count from the start.
     pub(super) epoch: u64,
+    /// Stands for the receipt key of the latest term.
+    pub(super) signer: Place,
+    /// Whether these records came from a backup on a machine that had never served them, and no
+    /// coordinator has led since. They may be another service's.
+    pub(super) is_unvouched: bool,
+    /// When a coordinator with another receipt key took such records on, or 0.
+    pub(super) adopted: u64,
 }
 
 impl Later {
-    /// Earlier versions wrote nothing, or the former origin alone.
+    /// Earlier versions wrote the former origin alone, or fewer fields.
     fn parse(bytes: &[u8]) -> Self {
-        let former_origin = bytes.try_into().ok().map(u128::from_le_bytes);
-        postcard::from_bytes(bytes).unwrap_or(Self { former_origin, ..Self::default() })
+        match bytes.try_into().map(u128::from_le_bytes) {
+            Ok(origin) => Self { former_origin: Some(origin), ..Self::default() },
+            Err(_) => postcard::from_bytes(&[bytes, &[0; 64]].concat()).unwrap_or_default(),
+        }
     }
+}
+
+/// Where a value of [`TERMS`] has the key of tokens, if it has one.
+pub(super) fn token_key_in(terms: &mut [u8]) -> Option<&mut [u8; 32]> {
+    let at = terms.len() - postcard::take_from_bytes::<Past>(terms).ok()?.1.len();
+    terms[at..].first_chunk_mut()
 }
 
 /// Whether the record with this key is part of the past.
@@ -172,4 +187,17 @@ impl Past {
     pub(super) fn was_away_at(&self, mark: Mark) -> bool {
         self.stay.away.contains(&mark.number)
     }
+}
+
+#[cfg(test)]
+#[test]
+fn what_earlier_versions_wrote_after_the_past_is_kept() {
+    let fewer = postcard::to_extend(&([7u8; 32], Some(3u128), true, 9u64), Vec::new()).unwrap();
+    let Later { token_key, former_origin, is_anchored, epoch, adopted, .. } = Later::parse(&fewer);
+    assert_eq!(
+        (token_key, former_origin, is_anchored, epoch, adopted),
+        ([7; 32], Some(3), true, 9, 0)
+    );
+    assert_eq!(Later::parse(&3u128.to_le_bytes()).former_origin, Some(3));
+    assert_eq!(Later::parse(&[]).former_origin, None);
 }

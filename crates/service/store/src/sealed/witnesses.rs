@@ -7,9 +7,10 @@
 //!
 //! A second part names the deployment and the time. It shows that a deployment which was founded
 //! later with the same secret may have taken the place of lost stores. It also stands for the
-//! bucket's address. If that is the same too, it has.
+//! bucket's address and the leader's URL. If either is the same too, it has.
 
 use super::marks::Mark;
+use super::seen::{MISTAKEN, Place};
 use super::{Deployment, Sealed, Worth, is_visible};
 use crate::Error;
 
@@ -21,6 +22,8 @@ const BEHIND: &str = "a worker or a client has seen later marks than the stores 
 const FIRST_PART: usize = 96;
 /// Where the digits of the address begin. Earlier versions have the MAC there.
 const PLACE: usize = FIRST_PART + 48;
+/// The same for those of the URL.
+const URL: usize = PLACE + 16;
 
 impl Sealed {
     /// Whether the service may have been down just before this term, for all that this process knows.
@@ -40,7 +43,8 @@ impl Sealed {
         let (mark, [kept, present]) = (self.progress().confirmed, self.keys(secret));
         let first = self.token_of(&self.digits_of(self.past.origin, &kept), mark, &kept);
         let time = self.seen.time_of_latest(self.deployment());
-        dated(&first, self.deployment(), time, &self.digits_of_place(&present), &present)
+        let place = self.digits_of_place(&present) + &digits_of_url(&self.seen.url, &present);
+        dated(&first, self.deployment(), time, &place, &present)
     }
 
     /// The key that the stores keep, and that of the present secret. Other stores know only the latter.
@@ -61,7 +65,11 @@ impl Sealed {
             let number = u64::from_str_radix(token.get(16..32)?, 16).ok()?;
             Some(Mark { number, nonce: u128::from_str_radix(token.get(32..64)?, 16).ok()? })
         };
-        let Some(mark) = parse().filter(|&mark| !self.past.explains(mark)) else { return Ok(()) };
+        let Some(mark) = parse() else { return Ok(()) };
+        let is_news = !self.past.explains(mark);
+        if !is_news && self.past.later.adopted == 0 {
+            return Ok(());
+        }
         let (origin, first) = (token.get(..16).unwrap_or_default(), token.get(..FIRST_PART));
         let is_ours = |key: &[u8; 32]| {
             let counts = self.past.origins().iter().any(|&it| origin == self.digits_of(it, key))
@@ -69,21 +77,29 @@ impl Sealed {
             counts && first.is_some_and(|it| are_equal(it, &self.token_of(origin, mark, key)))
         };
         let keys @ [_, present] = self.keys(secret);
-        let is_former = self.is_of_a_former_deployment(token, &present) == Some(true);
-        // At another address that deployment may live on beside ours. So there it counts only while
+        let time = self.time_of_another_deployment(token, &present);
+        let is_before = |ours: u64| time.is_some_and(|time| (1..ours).contains(&time));
+        // At other addresses that deployment may live on beside ours. So there it counts only while
         // a stop would hurt nobody.
-        let was_here = || token.get(PLACE..PLACE + 16) == Some(&self.digits_of_place(&present));
-        if !(keys.iter().any(is_ours) || is_former && (was_here() || self.is_unused().await)) {
+        let is_replaced = async || {
+            is_before(self.past.stay.founded)
+                && (self.was_here(token, &present) || self.is_unused().await)
+        };
+        let why = if is_before(self.past.later.adopted) {
+            MISTAKEN
+        } else if is_news && (keys.iter().any(is_ours) || is_replaced().await) {
+            BEHIND
+        } else {
             return Ok(());
-        }
+        };
         // It is no news if it is our successor's, or a rival's.
         self.term.commit(Vec::new()).await?;
         self.check_owner().await?;
-        let refusal = Error::Refused(BEHIND.into());
+        let refusal = Error::Refused(why.into());
         // The term must not end before the alarm is written.
         let _alarming = self.alarming.lock().await;
         if self.progress().refusal.replace(refusal.clone()).is_none() {
-            tracing::error!("{BEHIND}");
+            tracing::error!("{why}");
             self.seen.insist(self.deployment(), mark, self.past.origin);
             let next = self.book.lock().await.head.next;
             self.marks.raise_alarm(mark.max(next)).await;
@@ -97,14 +113,21 @@ impl Sealed {
         !self.book.lock().await.records.keys().any(is_kept)
     }
 
-    /// Whether the token is of a deployment from before ours was founded, if it names any.
-    fn is_of_a_former_deployment(&self, token: &str, key: &[u8; 32]) -> Option<bool> {
+    /// Whether the token names our bucket's address, or the URL of one of our coordinators.
+    fn was_here(&self, token: &str, key: &[u8; 32]) -> bool {
+        let has = |at: usize, digits: String| token.get(at..at + 16) == Some(&digits);
+        has(PLACE, self.digits_of_place(key))
+            || self.seen.urls.borrow().iter().any(|url| has(URL, digits_of_url(url, key)))
+    }
+
+    /// When the token was made, if another deployment made it with this key.
+    fn time_of_another_deployment(&self, token: &str, key: &[u8; 32]) -> Option<u64> {
         let (first, second) = token.split_at_checked(FIRST_PART)?;
         let of = Deployment(u128::from_str_radix(second.get(..32)?, 16).ok()?.to_be_bytes());
         let time = u64::from_str_radix(second.get(32..48)?, 16).ok()?;
-        let is_earlier = of != self.deployment() && (1..self.past.stay.founded).contains(&time);
         let place = token.get(PLACE..token.len() - 32)?;
-        Some(is_earlier && are_equal(token, &dated(first, of, time, place, key)))
+        let is_sound = || are_equal(token, &dated(first, of, time, place, key));
+        (of != self.deployment() && is_sound()).then_some(time)
     }
 
     /// 16 digits that tell its origin, and then the number, the nonce and the MAC. So of two tokens
@@ -123,6 +146,10 @@ impl Sealed {
 fn dated(first: &str, of: Deployment, time: u64, place: &str, key: &[u8; 32]) -> String {
     let body = format!("{first}{of}{time:016x}{place}");
     format!("{body}{}", &mac(of, body.as_bytes(), key)[..32])
+}
+
+fn digits_of_url(url: &Place, key: &[u8; 32]) -> String {
+    mac(Deployment::default(), url, key)[..16].into()
 }
 
 fn mac(of: Deployment, bytes: &[u8], key: &[u8; 32]) -> String {

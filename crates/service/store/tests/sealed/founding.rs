@@ -2,7 +2,7 @@
 
 use shardproof_store::{Deployment, Envelope, Error, Restoring, SeenMarks, Term};
 
-use crate::rig::{SECRET, Stores, put};
+use crate::rig::{SECRET, Stores, put, worth};
 
 #[tokio::test(start_paused = true)]
 async fn a_coordinator_refuses_a_deployment_that_was_founded_in_the_place_of_its_own() {
@@ -201,4 +201,24 @@ async fn a_restore_that_accepts_a_loss_forgets_the_former_key_of_tokens() {
     assert_eq!(history([2; 32]).await, first);
     stores.restore_at("here", Restoring::accept_loss).await;
     assert_ne!(history([2; 32]).await, first);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_coordinator_refuses_the_backup_of_a_service_that_had_another_receipt_key() {
+    for (their_key, is_refused) in [([2; 32], true), (SECRET, false)] {
+        let [ours, theirs, empty] = [Stores::new().await, Stores::new().await, Stores::new().await];
+        let remembering = ours.newcomer("here").signing_as(b"ours").with_secret(&SECRET);
+        let term =
+            theirs.open_with(theirs.newcomer("there").with_secret(&their_key)).await.unwrap();
+        ours.open_with(remembering.clone()).await.unwrap();
+        let backup = Some(term.snapshot().await.unwrap().without_token_key(worth));
+        let (raw, blobs, seen) = (empty.raw.clone(), empty.blobs.clone(), empty.newcomer("new"));
+        let mut restoring = Restoring::look(raw, blobs, worth, backup, seen, 1).await.unwrap();
+        restoring.replace_former_stores();
+        restoring.fence(<_>::default()).await.unwrap();
+        restoring.finish(Vec::new()).await.unwrap();
+        assert_eq!(empty.open_with(remembering.clone()).await.is_err(), is_refused);
+        empty.restore_at("new", Restoring::accept_loss).await;
+        empty.open_with(remembering).await.unwrap();
+    }
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use shardproof_client::Client;
 use shardproof_lab::cluster::credentials::RECEIPT_KEY;
 use shardproof_protocol::MARK_HEADER;
+use shardproof_store::{Blobs, MARKS};
 use tokio::time::{sleep, timeout};
 
 use super::{BEHIND, Both, one_says, publish, put_back, put_the_disk_back, save};
@@ -68,6 +69,37 @@ async fn a_cold_start_answers_nothing_before_a_late_coordinator_has_had_its_say(
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn nor_does_a_standby_that_takes_over_during_that_wait() {
+    let service = Service::start(Shape { coordinators: 3, workers: 0, ..SMALL }).await;
+    let coordinators = &service.cluster.coordinators;
+    let file = |at| fs::read(service.folder.path(&format!("cluster/coordinator-{at}/seen-marks")));
+    let metadata = service.stores().open().await.unwrap().0;
+    eventually("the third on the roll", async || {
+        let roll = metadata.notice("coordinators").await.unwrap();
+        String::from_utf8_lossy(&roll).contains(&coordinators[2].api)
+    })
+    .await;
+    service.stop().await.release().await;
+    lose_disk(&service, 1);
+    let terms = |at: usize| log(&coordinators[at]).matches("leading epoch").count();
+    let waits = || log(&coordinators[1]).matches("going on without these coordinators").count();
+    let (earlier, earlier_waits) = (terms(0), waits());
+    coordinators[0].process.restart().unwrap();
+    eventually("a term", async || terms(0) > earlier).await;
+    coordinators[1].process.restart().unwrap();
+    for _ in 0..2 {
+        let known = file(1).ok();
+        eventually("the standby's seeing a mark", async || file(1).ok() != known).await;
+    }
+    coordinators[0].process.kill();
+    let is_over = metadata.notice("roll-call-owed").await.unwrap().is_empty();
+    newcomer(&service).skip(0).await.unwrap();
+    assert_eq!(waits(), earlier_waits + usize::from(!is_over));
+    let gave_up = |at: usize| log(&coordinators[at]).contains("going on without these");
+    assert!(gave_up(0) || gave_up(1), "nobody waited for the third");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn one_that_is_gone_for_good_is_waited_for_once() {
     let service = Service::start(PAIR).await;
     publish(&service).await;
@@ -114,6 +146,29 @@ async fn a_standby_that_is_stopped_remembers_all_that_was_shown_until_then() {
     assert!(log(standby).contains(BEHIND));
 }
 
+/// Each answer has a mark of its own, and those come faster than they are saved.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_coordinator_that_is_stopped_remembers_the_last_mark_of_every_cell() {
+    let service = Service::start(Shape { workers: 0, ..SMALL }).await;
+    service.cluster.operator().unwrap().add_cells(2).await.unwrap();
+    let (process, cell) = (&service.cluster.coordinators[0].process, service.disk("cells/1"));
+    let bob = Client::new(service.cluster.tenant("bob").unwrap()).unwrap();
+    assert_eq!(bob.cells().await.unwrap()[0].cell, 1);
+    for round in 0..4 {
+        for batch in 0..5 {
+            bob.skip(5 * round + batch).await.unwrap();
+        }
+        process.terminate();
+        eventually("its exit", async || !process.is_running()).await;
+        let marks = Blobs::in_folder(cell.join("blobs")).unwrap().list(MARKS).await.unwrap();
+        let name = Vec::from_iter(marks.last().unwrap().split(['/', '-']));
+        let saved = fs::read(service.disk(&format!("seen-marks.{}", name[5]))).unwrap();
+        let number = name[2].parse::<u64>().unwrap().to_le_bytes();
+        assert!(saved.windows(8).any(|it| it == number), "its file lacks the last mark");
+        process.restart().unwrap();
+    }
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_standby_that_keeps_found_founds_nothing_again_running_or_restarted() {
     let service = Service::start(Shape { workers: 0, ..PAIR }).await;
@@ -145,6 +200,80 @@ async fn a_late_client_stops_a_service_that_was_founded_again_and_is_in_use() {
     newcomer(&service).skip(0).await.unwrap();
     assert_eq!(show(&service, &former).await, 503);
     says(&service.cluster.coordinators[0], "older than the bucket").await;
+}
+
+/// The token is from the coordinator that now stands by.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn so_it_does_if_the_bucket_has_a_new_address() {
+    let service = Service::start(Shape { workers: 0, ..PAIR }).await;
+    let [first, second] = [0, 1].map(|at| &service.cluster.coordinators[at]);
+    first.process.kill();
+    eventually("a leader", async || readiness(second).await.is_ok()).await;
+    service.alice.skip(0).await.unwrap();
+    let former = token(&service).await;
+    let stopped = service.stop().await;
+    put_back(&stopped, &Both::default()).await;
+    stopped.release().await;
+    let moved = service.stores().s3.join(",").replace("127.0.0.1", "localhost");
+    for (at, coordinator) in [first, second].into_iter().enumerate() {
+        lose_disk(&service, at);
+        coordinator.process.restart_once_with(|it| it.args(["--found", "--s3", &moved])).unwrap();
+        newcomer(&service).skip(0).await.unwrap();
+    }
+    eventually("the alarm", async || {
+        show(&service, &former).await == 503 && log(first).contains(BEHIND)
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_client_stops_another_services_backup_that_a_new_machine_has_restored() {
+    let shape = || Shape { workers: 0, ..SMALL };
+    let other = Service::start(shape()).await;
+    let service = Service::start(shape()).await;
+    let [wrong, right] = [&other, &service].map(|it| {
+        it.folder.run(0, "backup --dir cluster/coordinator-0 --out backup");
+        it.folder.path("backup")
+    });
+    let (former, process) = (token(&service).await, &service.cluster.coordinators[0].process);
+    let restore = async |flags: &str| {
+        service.folder.run(0, &format!("restore --dir cluster/coordinator-0 {flags}"));
+        process.restart().unwrap();
+        newcomer(&service).skip(0).await.unwrap();
+        let status = show(&service, &former).await;
+        process.kill();
+        status
+    };
+    let anew = async |purpose: &str, backup: &std::path::Path| {
+        process.kill();
+        lose_disk(&service, 0);
+        restore(&format!("{purpose} --from {}", backup.display())).await
+    };
+    assert_eq!(anew("--replace", &wrong).await, 503);
+    assert_eq!(restore("--accept-loss").await, 200, "the operator may have meant it");
+    assert_eq!(anew("--rehearsal", &wrong).await, 200);
+    assert_eq!(anew("--replace", &right).await, 200);
+}
+
+#[tokio::test]
+async fn no_bytes_of_a_backup_are_the_key_of_tokens() {
+    let service = Service::start(Shape { workers: 0, ..SMALL }).await;
+    let token = token(&service).await;
+    let signed = [&hex::decode(&token[96..128]).unwrap(), &token.as_bytes()[..64]].concat();
+    let has_the_key = |bytes: &[u8]| {
+        let mac = |key: &[u8]| blake3::keyed_hash(key.try_into().unwrap(), &signed).to_string();
+        bytes.windows(32).any(|key| mac(key).starts_with(&token[64..96]))
+    };
+    for name in ["live", "stopped"] {
+        service.folder.run(0, &format!("backup --dir cluster/coordinator-0 --out {name}"));
+        let backup = Blobs::in_folder(service.folder.path(name)).unwrap();
+        for blob in backup.list("").await.unwrap() {
+            assert!(!has_the_key(&backup.get_if(&blob, |_| true).await.unwrap()), "{name}/{blob}");
+        }
+        let stopped = service.stop().await;
+        assert!(stopped.records().await.values().any(|it| has_the_key(it)), "the search is blind");
+        stopped.release().await;
+    }
 }
 
 #[tokio::test]
