@@ -31,4 +31,4 @@ It was taken out, since every barrier waits for those marks. In the simulator, a
 
 - The archive's and the proof's PUTs are as they were. No barrier waits for them, and pages would change what is stored.
 - A barrier still takes a commit, a PUT and a LIST in turn. A node that lags is [now passed over](the-target.md#the-seventh-question).
-- The collector's two listings still read a day's deleted rows, every three seconds. At 1 ms for 1,000 rows, that grows to seconds after some hours of full load.
+- The collector's two listings still read a day's deleted rows, every three seconds. At 1 ms for 1,000 rows, that grows to seconds after some hours of full load. [Fixed since](bugs/listings-read-deleted-rows.md).

@@ -34,7 +34,7 @@ It spares the shards of all active circuits, and those that evidence names, sinc
 - **A delete cannot be fenced.** The leader confirms its term before each one. If it freezes just after that, and the next leader registers the same file before it wakes, one shard is lost. That is ordinary damage: it is noticed, and registering again mends it.
   Names that are never used again would prevent it, but requests, evidence and workers' caches all name keys by their content.
 - Registrations that never pause, by any tenants, put the deletion off. The circuit's place is free at once all the same.
-- A backup that took its records before the retirement may find the shards gone. It says so, and the next one is whole.
+- A backup that took its records before the retirement could find the shards gone. It now holds them, across a change of leader too: `a_backup_lacks_nothing_though_the_next_leader_retires_its_circuit`.
 - A restore that loses the `retired/` record brings the circuit back, and reports its shards as lacking.
 
 The tests are `api/retiring.rs`, and `retiring_frees_a_place_at_once_and_the_room_once_the_shards_are_deleted` in the core's `quota.rs`.

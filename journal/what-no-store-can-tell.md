@@ -6,7 +6,8 @@ Stores that are put back together agree with each other. Only an observer of the
 |---|---|
 | It returned after 256 terms, or after a change of the receipt key. | [Keep every term, and the key of tokens](bugs/observers-stop-counting.md). |
 | It was a coordinator that started a few seconds late. | [Call the roll](bugs/cold-start-outruns-an-observer.md). |
-| It was a worker or a client of a service that was founded again. | [Name the address in the token](bugs/found-flag-founds-again.md). |
+| It was a worker or a client of a service that was founded again. | [Name the bucket's address in the token](bugs/found-flag-founds-again.md), and [the leader's URL](bugs/founded-again-at-a-new-address.md). |
+| It met another service's backup. | [Compare the receipt keys](bugs/new-machine-takes-any-backup.md). |
 | `restore` had no observer, and called an old bucket whole. | [Tell followers of a fork](bugs/old-bucket-passes-for-lossless.md). |
 
 ## What is left
@@ -16,14 +17,16 @@ In each case that is left, all that a coordinator can read is just as it would b
 | case | the sound case that looks the same |
 |---|---|
 | Both stores are put back, and every observer is put back or stays away. | A power cut at the moment of that copy, in which those machines died. |
-| A coordinator that kept `--found` loses its disk and both stores, gets a bucket at a new address, and takes a batch before any observer returns. | A second service with the same receipt key. |
+| A coordinator that kept `--found` loses its disk and both stores, gets a new URL and a bucket at a new address, and takes a batch before any observer returns. | A second service with the same receipt key. |
 
 A program acts only on its inputs. So if it serves unattended in the right column, it does so in the left. Each fix must add an input, or give up the right column.
 
 | option | what it comes to |
 |---|---|
 | Wait for every known coordinator without limit | One dead machine then keeps a restarted cluster down. A majority does not help, since the one that remembers may be the third. We wait 15 s. |
-| An anchor outside both stores, such as a file in the user's home | One more observer. `--seen-marks` on another disk is that already. A snapshot of the machine puts it back too. |
+| An anchor outside both stores, such as a file in the user's home | One more observer. `--seen-marks` on another disk is that already. On real processes it let the service restart after a kill, and refused a folder that was put back. When its file was put back too, as by a snapshot of the machine, the old stores served. It is no default, since only the operator knows which disk is another. |
+| Lead only if some coordinator remembers the deployment | It catches old stores beside empty disks, and no snapshot. A lone coordinator on etcd that lost its disk would never come back by itself. |
+| Have a standby save each mark before it is shown | A standby that is killed now misses up to a second. But every answer would wait for a second machine's disk, and must go on without it when it is down. |
 | Know a single coordinator's folder by its inode | It catches a copy that is put back, and no snapshot. It also refuses every honest move to another disk. |
 | Refuse marks that are older than the clock | A long power cut looks the same, and a quick rollback passes. |
 | Have the operator vouch after each cold start | It closes the first case, but no cluster would come back from a power cut by itself, which we promise. |

@@ -11,3 +11,5 @@
 **Cost.** Such a backup is larger.
 
 **Tests.** `a_backup_has_a_retired_circuits_keys_…` in `api/backup/lost_bucket.rs`, and the test in `backup/contents.rs`.
+
+The script that found it once failed its set-up with "the audit is over already". It kills the leader after the first barrier, and counts on a slow worker to hold the job. That worker is hedged, so in five runs the liar was convicted 0.08 to 0.10 s later. With the liar slow too, as `lie:wires,wait:400`, each barrier takes 0.4 s.

@@ -12,4 +12,4 @@ A standby that has watched a leader does not call the roll, so a failover is no 
 
 **Cost.** A cold start with a coordinator gone, or renamed, takes 15 s instead of 3, once. Each coordinator writes one notice for each term. An observer that is later still stops the service only when it returns.
 
-**Tests.** `a_cold_start_answers_nothing_before_a_late_coordinator_has_had_its_say` and `one_that_is_gone_for_good_is_waited_for_once`.
+**Tests.** `a_cold_start_answers_nothing_before_a_late_coordinator_has_had_its_say`, `nor_does_a_standby_that_takes_over_during_that_wait` and `one_that_is_gone_for_good_is_waited_for_once`.

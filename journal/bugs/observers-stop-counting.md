@@ -10,6 +10,6 @@
 
 We thought of archiving old terms in the bucket. Each check would then need a read that can fail, and backups would need one more kind of blob.
 
-**Cost.** About ten bytes of metadata for each term, for good. Whoever can read the records or a backup can forge a token, and so stop the service. A new receipt key and `restore --accept-loss` end that. A standby that is killed still misses up to a second of marks: to close that, each answer would have to wait for a standby.
+**Cost.** About ten bytes of metadata for each term, for good. Whoever can read the records can forge a token, and so stop the service. [Backups no longer have the key](backup-holds-the-key-of-tokens.md). A new receipt key and `restore --accept-loss` end that. A standby that is killed still misses up to a second of marks: to close that, each answer would have to wait for a standby.
 
 **Tests.** `a_witness_is_heard_after_any_number_of_terms`, `a_client_counts_after_the_receipt_key_has_changed` and `a_standby_that_is_stopped_remembers_all_that_was_shown_until_then`.

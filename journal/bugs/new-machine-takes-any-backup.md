@@ -1,0 +1,24 @@
+# Another service's backup was served after a restore on a new machine
+
+**Found by.** The author of [the first fix](restore-takes-another-service.md), who left it open.
+
+**How it showed.** Both stores and the coordinator's disk were lost, and the wrong backup was restored. The coordinator served it, and the real service's clients raised no alarm.
+
+**Cause.** `restore` has no input there that could tell. But the coordinators and their observers do, and the restore had excused every earlier mark.
+
+**Options.**
+
+| option | why not, or why |
+|---|---|
+| Have `restore` ask for the deployment's id or the receipt key | The recovery that the manual has long given would be refused. |
+| Refuse a coordinator whose receipt key is not the backup's | An operator who has lost `configure`'s files too has a new key. |
+| Count any earlier deployment at this address | One that was founded by mistake during the outage would stop the right backup. |
+| **Refuse if the key is not the backup's, and an observer shows that it was another deployment's** | Chosen. |
+
+**Fix.** The records name the latest term's receipt key by a hash. A restore with `--replace`, on a machine that never served the deployment, marks them as unvouched. If the first leader then has another key, any earlier token or seen mark of another deployment under that key raises the alarm.
+
+**Cost.** Three more fields in the record of terms. A backup of an earlier version names no key, so there the observer is enough. An operator who meant it runs `restore --accept-loss`.
+
+**What no fix can tell.** `restore` itself still exits with 0. If no observer returns, or both services share one key, every input is that of the other service's own recovery.
+
+**Tests.** `a_client_stops_another_services_backup_that_a_new_machine_has_restored` and `a_coordinator_refuses_the_backup_of_a_service_that_had_another_receipt_key`.

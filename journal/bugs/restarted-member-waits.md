@@ -1,0 +1,13 @@
+# A store's member that restarts while another is gone waits
+
+**Found by.** A reading of what the manual admits.
+
+**How it shows.** A is gone, and B restarts with a sound disk. Nothing is served until A returns or is replaced, or the operator gives B `resume`. `ShardproofNoLeader` fires after a minute.
+
+**Why it stays.** Take a second history. C was cut off, A and B acknowledged a write, A died, and B's disk was put back. B's disk, C's state and all their messages can be the same in both. If B serves in the first, it loses that write in the second, which `an_old_disk_makes_no_quorum_with_a_member_that_was_cut_off` forbids.
+
+We ran the second history with B voting at once, and the write was lost. That is the test of [a rolled-back memory](garage-counts-an-empty-disk.md#what-is-left).
+
+A note in memory could vouch for the disk when only the process has died. It would not outlast a reboot, and whatever kills the member may kill the note's writer. We did not build it.
+
+**Test.** `a_sound_member_that_restarts_while_another_is_gone_serves_by_itself` is expected to fail.
