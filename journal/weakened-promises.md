@@ -64,3 +64,5 @@ Where one page admitted a bug that another ruled out, the stronger page stands. 
 | Clients hear of a fork after every restore, or only after some. | After one that may have lost something. |
 | Two figures for the same gas. | The contracts' page has the measured ones, and the others link to it. |
 | P73 allowed 2 GiB, and key generation may take 18. | The 2 GiB are the check's limit for its small circuits. |
+| A liar whose key is damaged is not paid, but a market could pay its `unchecked` lines. | Nobody pays them. [A second receipt](bugs/unchecked-work-is-never-paid.md) pays those that are cleared. |
+| No worker spoils a proof unnamed, but three known issues say that one can. | The promise. Each of the three has lost the slice or the signature, and has a test that is expected to fail. |

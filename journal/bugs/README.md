@@ -9,6 +9,7 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [An audit waited 20 s for each damaged chunk](audit-waits-for-each-chunk.md)
 - [Two checks of the scheduler could miss its faults](backstop-check-trusts-the-scheduler.md)
 - [A restore gave up a damaged record that its backup had](backup-does-not-mend-a-record.md)
+- [Whoever read a backup could stop the service](backup-holds-the-key-of-tokens.md)
 - [A restore took a damaged receipt key, or none, in silence](backup-key-unchecked.md)
 - [A backup lacked the key that signs receipts](backup-lacks-the-receipt-key.md)
 - [A backup lacked keys and spares that a trial needed](backup-lacks-what-a-trial-needs.md)
@@ -32,10 +33,12 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [Blame of a run that had ended was lost with its leader](blame-ends-with-its-leader.md)
 - [A blob that gave an error was never taken for lost](blob-errors-never-count-as-damage.md)
 - [Fault tests depended on luck, and a hung test held the whole run](blow-races-a-short-job.md)
+- [Four brakes took something from a promise](brakes-that-weaken-promises.md)
 - [A drain called a calculating worker idle](calculating-worker-passes-for-idle.md)
 - [After a change of leader, a call deadlocked on its tenant's allowance](call-deadlocks-on-its-own-allowance.md)
 - [The campaign's liars could die out](campaigns-liars-die-out.md)
 - [A run that ended in its first blame got no audit behind eight others](cancelled-blame-gets-no-audit.md)
+- [A restore that caught up with the archive checked none of it](catching-up-checks-nothing.md)
 - [A cell was added on another service's bucket](cell-added-on-anothers-bucket.md)
 - [A cell went to a coordinator that could not serve it, and stayed there](cell-goes-to-an-unfit-coordinator.md)
 - [A renewed certificate could be unreadable to the coordinator](certificate-loses-its-readers.md)
@@ -58,6 +61,7 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [A cold start answered before the observer was back](cold-start-outruns-an-observer.md)
 - [`configure`, `certify` and `setup` destroyed files in use](commands-overwrite-secrets.md)
 - [The calculators' compiler had no filter](compiler-has-no-filter.md)
+- [A key of `--config` made a command refuse its own option](config-excludes-an-option.md)
 - [After a restore, a convict's claim for its garbage stood](convicts-claim-stands.md)
 - [Copying old evidence stopped collection and backups](copying-evidence-stops-collection.md)
 - [A crash just after a stranger's trial repeated a step](crash-after-a-trial.md)
@@ -78,6 +82,7 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [One standby's old tenants file signed the dashboard out](dashboard-signs-out-at-a-standby.md)
 - [The dashboard's test could fail on an overloaded machine](dashboard-test-needs-a-long-straggle.md)
 - [A pack that came through a granted URL was not checked](direct-pack-unchecked.md)
+- [A leader's disk that gave wrong bytes once went unnoticed](disk-errs-once.md)
 - [`doctor` gave away the reserve of a nearly full bucket](doctor-gives-away-the-reserve.md)
 - [`doctor` passed a damaged setup](doctor-passes-a-damaged-setup.md)
 - [`doctor` passes a metadata store on which nobody can lead](doctor-passes-the-wrong-metadata.md)
@@ -86,6 +91,7 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [`doctor` passed settings that could not serve](doctor-passes-what-cannot-serve.md)
 - [A worker that had drained could still hold its folder](drained-worker-keeps-its-lock.md)
 - [Early blame dropped the answers to one barrier](early-blame-drops-pay.md)
+- [Early steps of an upload that is never submitted have no line](early-steps-are-unpaid.md)
 - [Any user of the machine could read the witnesses in the embedded store](embedded-witnesses-readable-by-all.md)
 - [A bucket that was emptied under its leader passed for a sound one](emptied-bucket-passes-for-sound.md)
 - [A run that a new cell had lost gave no claim](empty-cell-gives-no-claim.md)
@@ -97,6 +103,7 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [An etcd disk of an earlier version and an earlier cluster stopped the others](etcd-nameless-disk.md)
 - [etcd listened everywhere, with no credential](etcd-open-to-all.md)
 - [Two etcd members waited for each other after a full disk](etcd-waits-after-a-full-disk.md)
+- [`/v1/events` ended with no event and no error](events-end-in-silence.md)
 - [The event stream could miss `published`](events-miss-published.md)
 - [Evidence had one copy](evidence-has-one-copy.md)
 - [Evidence could still be lost with one blob](evidence-lost-with-one-blob.md)
@@ -123,6 +130,7 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [A forwarded stream stayed with a frozen leader](forwarded-stream-outlives-its-leader.md)
 - [Forwarding used up a coordinator's ports](forwarding-runs-out-of-ports.md)
 - [A service that was founded again ignored its former clients](found-flag-founds-again.md)
+- [A service that was founded again on a new bucket ignored its former clients](founded-again-at-a-new-address.md)
 - [A fourth upload for a batch dropped one that had durable slices](fourth-upload-drops-durable-slices.md)
 - [An input that was a fraction was rounded, and proved](fraction-is-rounded.md)
 - [A port that had just been found free was taken](free-port-was-taken.md)
@@ -138,6 +146,7 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [A worker with a full disk downloaded keys for ever](full-worker-downloads-for-ever.md)
 - [Garage aborted on SIGTERM](garage-aborts-on-sigterm.md)
 - [Behind one address, our Garage could deny a stored blob](garage-behind-one-address.md)
+- [Garage nodes with empty disks could deny a stored blob](garage-counts-an-empty-disk.md)
 - [Garage could delete a block that was put again](garage-deletes-a-block-put-again.md)
 - [A start before the founding made Garage's nodes delete the whole bucket](garage-early-start-wipes-the-bucket.md)
 - [A Garage node that was killed can lack blocks for good](garage-forgets-to-fetch.md)
@@ -175,6 +184,7 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [One flipped bit in a key's name stopped every leader](key-not-text.md)
 - [`keygen` replaced a folder of keys](keygen-replaces-keys.md)
 - [A backup that was killed could stop collection for good](killed-backup-stops-collection.md)
+- [A killed `configure` or `up` refused its folder afterwards](killed-configure.md)
 - [A restore that was killed and run again unbanned a convict](killed-restore-forgets-a-ban.md)
 - [A node that was behind made the market revoke honest workers](lagging-node-revokes-the-fleet.md)
 - [A repeated call with large inputs never rejoined its calculation](large-inputs-never-rejoin.md)
@@ -188,15 +198,18 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [A key that was convicted after a rewind kept its answers](later-convict-keeps-its-answers.md)
 - [A leader counted its own delay against workers](leader-blames-workers-for-its-delay.md)
 - [The leader kept witnesses that it had deleted](leader-keeps-collected-witnesses.md)
+- [A leader that could not write kept its cell](leader-that-cannot-write-keeps-its-cell.md)
 - [An upload was gone although a slice of it was answered for](leftover-upload-pushed-out.md)
 - [A leader that had lent its workers stepped down](lending-leader-steps-down.md)
+- [A worker that was lent to another cell never got a payslip](lent-worker-misses-a-payslip.md)
 - [A liar hid behind a throwaway key](liar-hides-behind-a-convict.md)
 - [One liar could leave honest workers unpaid](liar-uses-up-the-audit.md)
+- [Listings slowed down as Garage gathered deleted rows](listings-read-deleted-rows.md)
 - [A fleet that dialled at once never got in](logins-livelock.md)
 - [A worker that was long away missed payslips](long-absence-loses-payslips.md)
 - [A witness that was too long got another refusal by each way of sending it](long-witness-is-too-large.md)
 - [After a lost bucket the relay never posted again](lost-bucket-stops-the-relay.md)
-- [A liar escapes if every copy of its journal entry is destroyed](lost-entry-frees-a-liar.md)
+- [A liar escaped if every copy of its journal entry was destroyed](lost-entry-frees-a-liar.md)
 - [A liar went free if its run's journal was given up](lost-journal-frees-a-liar.md)
 - [A lost cut key came back with another verifying key](lost-key-changes-the-layout.md)
 - [Pay whose receipt was lost twice came out of later pay](lost-receipts-swallow-later-pay.md)
@@ -223,6 +236,7 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [A new job waited ten seconds for workers who had gone](new-job-waits-for-former-workers.md)
 - [A new leader let tenants take the room of the bucket's reserve](new-leader-forgets-the-reserve.md)
 - [A leader that took over a backlog published nothing for a minute](new-leader-plans-for-each-task.md)
+- [Another service's backup was served after a restore on a new machine](new-machine-takes-any-backup.md)
 - [Coordinators served a new deployment that had taken the place of theirs](newcomer-founds-over-lost-stores.md)
 - [Notes could name cheaper steps than a worker had answered, unseen](notes-understate-steps.md)
 - [An honest judge's objection could free a liar who was leaving](objection-frees-a-leaving-liar.md)
@@ -230,11 +244,13 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [After a restore, an old backup was refused as another history](old-backup-is-another-history.md)
 - [Old books gave paid work a new price](old-books-reprice-paid-work.md)
 - [A restore from an old bucket told followers of no fork](old-bucket-passes-for-lossless.md)
+- [Rebuilt books paid again what a claim of dd873cc had paid](old-claim-is-paid-again.md)
 - [Both copies of an older proof or receipt were one block](old-copies-share-a-block.md)
 - [A single coordinator answered from an old disk](old-disk-answers.md)
 - [Old records were believed](old-records-believed.md)
 - [A restore dropped a backup's live job for an older, damaged store](older-damaged-store-drops-a-job.md)
 - [One cell with no leader froze the autoscaler](one-cell-away-freezes-the-autoscaler.md)
+- [One cell's outage stopped the whole dashboard](one-cell-blanks-the-dashboard.md)
 - [One cell's outage hid every cell's workers and verdicts](one-cell-hides-all-lists.md)
 - [One job killed every leader in turn](one-job-kills-every-leader.md)
 - [One valid job killed the workers again and again](one-job-kills-the-workers.md)
@@ -255,10 +271,11 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [A panic in early proving would have ended every term](panic-in-early-proving.md)
 - [A passing store fault hid a circuit's proofs](passing-fault-loses-a-cut-key.md)
 - [A passing store fault voided 512 bans](passing-fault-voids-bans.md)
-- [The payer can take pay that has not been collected](payer-takes-uncollected-pay.md)
+- [The payer could take pay that had not been collected](payer-takes-uncollected-pay.md)
 - [A worker that was away across a restore missed payslips](payslips-missed-across-a-restore.md)
 - [Tokens and witnesses travelled in the clear by default](plain-http-by-default.md)
 - [A plain upload did not notice that its witness was rewritten](plain-upload-rewritten.md)
+- [A judge with no funds did not get the warning that was meant for it](poor-judge-gets-no-warning.md)
 - [The history of prices outgrew a post](prices-outgrow-a-post.md)
 - [`proof(job)` returned the proof of another statement](proof-of-another-statement.md)
 - [A proxy's own page passed for the service's answer](proxy-page-passes-for-an-answer.md)
@@ -295,20 +312,24 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [The relay stalled near a block's gas, ended on one 429, and was silent with wrong options](relay-stalls.md)
 - [Two more ways in which a restore stopped the relay](relay-stops-after-a-restore.md)
 - [The relay waited for ever at a batch that no transaction can hold](relay-waits-for-a-batch-too-large.md)
+- [A repeated statement inside a span stopped the relay](repeat-inside-a-span.md)
 - [A repeated statement stopped a relay of spans](repeat-stops-a-relay-of-spans.md)
 - [A repeated call reported failure although it had worked](repeated-calls-report-failure.md)
 - [A repeated `retry` said `conflict` although it had worked](repeated-retry-says-conflict.md)
 - [A repeated `stake` command waited behind its own transaction](repeated-stake-waits-behind-itself.md)
+- [A step that a second worker had to repeat had no line](repeated-step-is-unpaid.md)
 - [`restore --replace` hid the loss of a bucket that was put back](replace-silences-witnesses.md)
 - [Stores that a restore had replaced could serve again](replaced-stores-serve-again.md)
 - [A restart waited three seconds for a banned worker](restart-waits-for-a-convict.md)
 - [A restarted autoscaler forgot a rented machine](restarted-autoscaler-forgets-a-machine.md)
 - [A liaison that started again could strand lent workers](restarted-liaison-strands-workers.md)
+- [A store's member that restarts while another is gone waits](restarted-member-waits.md)
 - [After the loss of the bucket, a restore dropped proofs that the backup had](restore-drops-what-the-backup-has.md)
 - [`restore` did not list the witnesses that it lost](restore-hides-lost-witnesses.md)
 - [`restore --cell` took a wrong folder for no backup](restore-ignores-a-wrong-folder.md)
 - [A restore kept another receipt key in silence](restore-keeps-another-receipt-key.md)
 - [`restore --from` exited with 0 and left damage](restore-leaves-damage.md)
+- [`restore` called a blob lost though a copy of it was sound](restore-overlooks-a-second-copy.md)
 - [A restore cut spans anew, and the relay exited for good](restore-recuts-spans.md)
 - [A restore that lost nothing told followers of a fork](restore-reports-a-false-fork.md)
 - [A restore could publish a cancelled job over a published batch](restore-revives-a-replaced-job.md)
@@ -316,6 +337,7 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [`restore` took another service's backup](restore-takes-another-service.md)
 - [A cell that was restored at a new address stayed down](restored-cell-stays-down.md)
 - [A restored span could prove a batch that had since been replaced or skipped](restored-span-proves-a-replaced-batch.md)
+- [Enough lying keys made a job rest until its deadline](rests-grow-with-the-liars.md)
 - [`receipts --resume` skipped receipts behind stand-ins](resume-skips-receipts.md)
 - [A later leader registered a retired circuit again](retired-circuit-comes-back.md)
 - [`token revoke` said "revoked", and the token worked on](revoked-token-lives-on.md)
@@ -323,7 +345,9 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [A second liar in a spoiled attempt was not named, and could be paid](second-liar-goes-free.md)
 - [A second start cleared the folder under a store's member](second-start-clears-a-store.md)
 - [Some seeds of the simulator did not replay](seeds-do-not-replay.md)
+- [Whoever settled between two changes of circuit chose the verifier](settler-chooses-the-circuit.md)
 - [A deadline that was too short stuck to its batch](short-deadline-sticks.md)
+- [A relay with a shortened start did less than one that read everything](shortened-relay-forgets.md)
 - [Reads showed what no mark covered](shown-without-a-mark.md)
 - [A remote signer that reads only `data` signed an empty call](signer-reads-only-data.md)
 - [The client waited for ever on one silent connection](silent-connection.md)
@@ -359,6 +383,7 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [A leader that was short of CPU kept its cell](starved-leader-keeps-its-cell.md)
 - [Stated inputs were `too_large` after a change of leader](stated-batch-too-large.md)
 - [A service could be founded on a stock Garage](stock-garage-is-accepted.md)
+- [A coordinator that stopped saved only cell 0's last mark](stop-forgets-other-cells.md)
 - [A stopped worker left the witness on its disk](stopped-worker-keeps-the-witness.md)
 - [Spools, granted URLs and failed registrations escaped the storage quota](storage-beyond-the-quota.md)
 - [Workers who fetched nothing put off the backstop's copies](strain-puts-off-copies-to-holders.md)
@@ -378,6 +403,7 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [Tests were skipped in silence, and the worker's crate did not build alone](tests-skipped-in-silence.md)
 - [Tests failed on a busy machine](tests-that-fail-by-chance.md)
 - [Three tests had limits that a busy machine could reach](tests-with-hidden-limits.md)
+- [`restore` passed over the slices that a trial needed](three-lists-of-needs.md)
 - [A revoked token lived on, since the coordinator could not read the new file](token-file-loses-its-readers.md)
 - [A revoked token stayed in the file](token-race.md)
 - [A true claim did not stand](true-claim-does-not-stand.md)
@@ -385,14 +411,18 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [A restore revived a cancelled job if both copies of its record were old](two-old-copies-revive-a-job.md)
 - [Two tenants could hold all the memory for calculators](two-tenants-hold-calculator-memory.md)
 - [Two tenants together held everybody's key generation and slicing](two-tenants-hold-keygen-and-slicing.md)
+- [Work that a receipt left unchecked was never paid](unchecked-work-is-never-paid.md)
 - [A key that nobody mended held up pay, and the archive of verdicts](unmended-key-holds-up-pay.md)
 - [A leader that no worker reached kept its cell](unreached-leader-keeps-its-cell.md)
 - [Streams of events that nobody read filled the leader](unread-events-fill-the-leader.md)
 - [One unreadable copy stopped `backup` and `restore`](unreadable-copy-stops-a-restore.md)
 - [One unreadable key or pack stalled all of a tenant's audits](unreadable-input-stalls-audits.md)
+- [One unreadable pack stopped a tenant's spans](unreadable-witness-stops-spans.md)
+- [An answer to a lot was forgotten if its leader died before recording it](unrecorded-lot-is-forgotten.md)
 - [`up` and `demo` led on production's stores](up-joins-production.md)
 - [`up` never started again after `token add`](up-loses-its-tokens.md)
 - [`up` with another number of coordinators started an empty service](up-starts-empty-stores.md)
+- [Upgraded books posted the wrong price for their old receipts](upgraded-books-forget-their-prices.md)
 - [A run that 5b42e6e began had no signatures apart from its replies](upgraded-run-has-no-signatures.md)
 - [A ninth upload for a batch was given an earlier one's deadline and slices](upload-handed-back.md)
 - [A tenant could abandon uploads faster than they were collected](uploads-outrun-the-collector.md)
@@ -406,9 +436,11 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [`submit --wait` succeeded for a statement that was never proved](wait-for-another-statement.md)
 - [A batch that waited for its span kept tenants out of a bucket with room](waiting-batch-keeps-the-bucket-shut.md)
 - [A run that waited for its cut key seemed to have gone back](waiting-run-shows-no-progress.md)
+- [Trials that wait for damaged data pause their circuit](waiting-trials-pause-a-circuit.md)
 - [One bad file lost an acknowledged witness](witness-has-one-copy.md)
 - [`submit` died when its witness was rewritten](witness-rewritten.md)
 - [Small witnesses held the leader's slicer, or took gigabytes in it](witnesses-hold-the-slicer.md)
+- [A worker's record did not list its lots](worker-does-not-list-its-lots.md)
 - [A worker fetched any URL that a coordinator named](worker-fetches-any-url.md)
 - [A worker fetched deleted slices again with no pause](worker-refetches-deleted-slices.md)
 - [A worker stopped for good, and looked healthy](worker-stops-for-good.md)
