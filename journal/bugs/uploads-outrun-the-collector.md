@@ -14,3 +14,9 @@ An upload that has ended stores nothing further. A tenant's deletions that take 
 **Test.** `a_tenant_cannot_abandon_uploads_faster_than_they_are_collected`, in the API tests.
 
 **Cost.** One more call to the core for each pack. The count is not recorded, so each change of leader lets a tenant store that much again before the collector has caught up.
+
+## Still open
+
+An independent test of clients' records made the bucket refuse every delete. At twice its quota a tenant was then refused its first unpublished batch, which is promised beyond all limits.
+No fix keeps both promises. A tenant that sends one batch at a time sends only first batches, so letting those pass would undo this bound. The refusal is `queue_full`, and ends when deletes work again.
+`the_first_unpublished_batch_is_stored_though_the_bucket_deletes_nothing` is expected to fail.

@@ -328,3 +328,16 @@ fn retiring_frees_a_place_at_once_and_the_room_once_the_shards_are_deleted() {
     core.ledger(|l| l.shards_deleted(&l.retired_with_shards()[0]));
     add(&mut core, &cut, 2).unwrap();
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn the_first_unpublished_batch_is_stored_though_the_bucket_deletes_nothing() {
+    let (cut, limits) = (huge(), Limits { storage_quota_mib: 16 << 10, ..Limits::default() });
+    let mut core = core_with(Policy { limits, ..Policy::default() }, &cut);
+    for _ in 0..40 {
+        let upload = open(&mut core, &cut, 0);
+        let counted = core.ledger(|l| l.count_pack("tenant", upload, 1 << 30, 0));
+        assert!(counted.is_ok(), "known issue: {counted:?}");
+        core.ledger(|l| l.abandon(upload));
+    }
+}
