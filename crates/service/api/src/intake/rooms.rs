@@ -120,7 +120,7 @@ mod tests {
     async fn work(rooms: &Rooms, mib: u32, length: Duration) -> (Duration, u32) {
         let (start, mut evictions) = (Instant::now(), 0);
         loop {
-            let lease = rooms.lease(mib, FIRST_TURN * (1 << evictions)).await;
+            let lease = rooms.lease(mib, FIRST_TURN * 2u32.saturating_pow(evictions)).await;
             if timeout(length, lease.evicted()).await.is_err() {
                 return (start.elapsed(), evictions);
             }
