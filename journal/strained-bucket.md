@@ -64,3 +64,17 @@ So allowances are now stretched while that budget is spent, and it has at most f
 | A shorter fixed limit for a pack's write | A distant bucket would get only two writes at a time. |
 
 Keys have since been [taken off a strained bucket](one-brake-for-keys.md), and the smaller budget and the stretch are gone.
+
+## Every case, on 0ea461ea
+
+The script passes in each, unchanged. These are single runs, at a load of 30 to 100 on 32 cores.
+
+| proofs a second | eight in flight | that offered | twice that | four times |
+|---|---:|---:|---:|---:|
+| slices | 3.7 | 3.3 | 3.8 | 3.8 |
+| keys | 4.9 | 4.6 | 7.9 | 7.8 |
+| CPU | 4.9 | 4.5 | 7.5 | 7.0 |
+| `--cores 0.25` | 3.0 | 2.7 | 4.5 | 4.3 |
+| slices, with `--coordinator-flags '--cells 3'` | 3.7 | 3.2 | 3.7 | 3.6 |
+
+The last row asks whether cells that share a store collapse, as on two stores. Three cells kept the rate of one, so we built no shared signal of strain. That is with eight workers, and not 1,000.
