@@ -12,4 +12,4 @@ A passing cut of a sound pack of that witness can now count as a loss. That conv
 | Read every slice when an audit stalls, so that the clocks run together | Each try would read the whole witness from a failing store. A pass that took over 10 s would reset every clock. |
 | Let the audit take any failure for a loss, after the first | An outage would then free a liar. |
 
-**Test.** `the_packs_of_one_witness_share_one_wait`.
+**Test.** It went with the shared wait, when [errors stopped counting as a loss](errors-pass-for-a-loss.md).

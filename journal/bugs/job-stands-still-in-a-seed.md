@@ -10,4 +10,4 @@ and with a damaged pack nobody could time the step. So one worker that sat on th
 
 **Fix.** A step that nobody has timed is now allowed four of the backstop's allowances, and is then late like any other. A worker that is late and has held a request for so long is shown as `unresponsive`, even if that request is still wanted.
 
-**Tests.** `a_seed_with_a_damaged_pack_ends_every_job`, and the two about `a_step_that_is_not_measured` in the scheduler's `placement.rs`.
+**Tests.** `a_seed_with_a_damaged_pack_ends_every_job`, and `one_that_sits_on_a_step_that_is_not_measured_puts_that_off_only_for_a_while` and its neighbour in the scheduler's `placement.rs`.

@@ -14,7 +14,7 @@ Anybody can sign junk. So only a replay that the leader has queued is recorded, 
 A first version also recorded a reply that differs from a convict's. Leaders that each died after one commit then wrote and deleted that record for ever. It is no sign of a new lie, and now has none.
 An independent review of this fix found that a backup copied the record, and not the slices that only it named. It now copies both.
 
-**Tests.** `a_slice_that_only_a_doubted_reply_names_is_copied` in `backup/contents.rs`, and `junk_convicts_though_the_leader_changes_before_its_replay` in the coordinator's `late_trials.rs`.
+**Tests.** `a_slice_that_only_a_doubted_reply_names_is_copied_and_so_is_its_spare` in `backup/contents.rs`, and `junk_convicts_though_the_leader_changes_before_its_replay` in the coordinator's `late_trials.rs`.
 
 **Cost.** Two small commits for each such replay. An earlier version does not lead while such a record exists.
 

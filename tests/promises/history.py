@@ -21,6 +21,15 @@ from answers import (
 from programs import SPANS, owner_of, tool
 
 
+def lines_of(receipt: dict, credit: str | None = None) -> collections.Counter[tuple[str, int, int]]:
+    return collections.Counter(
+        (worker["worker"], line["chunk"], line["barrier"])
+        for worker in receipt["workers"]
+        for line in worker["lines"]
+        if credit in (None, line["credit"])
+    )
+
+
 class History(View):
     def runs(self, era):
         """Matches each run of each batch to a call that started it, under ever stricter rules."""
@@ -405,7 +414,7 @@ class History(View):
             number: (reads[0][0], json.loads(record.blob(reads[0][1]["blob"]))["receipt"])
             for number, reads in sorted(self.entries["receipts"].items())
         }
-        by_run, proved = {}, group()
+        by_run, firsts, proved = {}, {}, group()
         homes = {}
         for (cell, number), (call, entry) in [*verdicts.items(), *receipts.items()]:
             entry = entry.get("receipt", entry)
@@ -429,7 +438,14 @@ class History(View):
             self.count("P50", signed["digest"])
             if earlier != number:
                 self.fail("P50", f"run {receipt['run'][:8]} has receipts {earlier} and {number}", was, call)
-            if receipt["proved"]:
+            # A second receipt has its first's run with every bit inverted.
+            if first := firsts.get(f"{int(receipt['run'], 16) ^ (1 << 128) - 1:032x}"):
+                if lines_of(receipt) - lines_of(first, "unchecked"):
+                    self.fail("P50", f"receipt {number} pays a line that its first did not leave unchecked", call)
+                receipt = receipt | {"run": first["run"]}
+            else:
+                firsts[receipt["run"]] = receipt
+            if receipt["proved"] and not first:
                 proved[receipt["tenant"], receipt["batch"]].append(call)
             if (
                 previous
