@@ -143,7 +143,7 @@ mod tests {
     use std::sync::atomic::Ordering::Relaxed;
     use std::time::Duration;
 
-    use shardproof_coordinator::{records::key, relief::take_part};
+    use shardproof_coordinator::records::key;
     use shardproof_prover::Scheme;
 
     use super::super::calls::{Batch, Call};
@@ -222,7 +222,6 @@ mod tests {
             for process in world.coordinators.iter().filter_map(|it| it.process()) {
                 let node = process.cells.nodes()[1].clone();
                 standbys.extend((process.port.seat != deaf).then(|| node.vitals.clone()));
-                process.runtime.spawn(async move { take_part(&node).await });
             }
             world.run_until(|world| world.now > 45 * SECOND)?;
             ensure!(world.tally.terms == terms, "it made way for one that hears no worker either");
