@@ -60,7 +60,8 @@ pub(crate) fn of_tenant<'a>(
 pub fn of_records(Records { ledger, proving, .. }: &Records) -> impl Iterator<Item = Needed<'_>> {
     let doubted = BTreeSet::from_iter(proving.doubts.values().map(|it| it.job.run));
     let of_runs = proving.journals.iter().map(move |(run, journal)| {
-        let is_due = journal.needs_audit(doubted.contains(run)) && !proving.unsolved.contains(run);
+        let is_due =
+            journal.needs_audit(|| doubted.contains(run)) && !proving.unsolved.contains(run);
         let (inputs, need) =
             (&journal.record.inputs, if is_due { Need::Witness } else { Need::Wanted });
         (inputs.upload, Contents::Witness(&inputs.manifest), need)
@@ -82,10 +83,10 @@ pub fn cuts<'a>(
 
 impl Journal {
     /// Whether it has answers for which no proof vouches.
-    pub(crate) fn needs_audit(&self, has_doubts: bool) -> bool {
+    pub(crate) fn needs_audit(&self, has_doubts: impl FnOnce() -> bool) -> bool {
         match self.record.is_proved() {
             true => self.heads().attempt() > 1,
-            false => !self.entries.is_empty() || has_doubts,
+            false => !self.entries.is_empty() || has_doubts(),
         }
     }
 }

@@ -104,16 +104,11 @@ impl Proving {
 
     /// The cuts whose keys a run, an audit or a trial may yet read.
     pub fn cuts_in_use(&self) -> BTreeSet<Digest> {
-        let of_runs = self.journals.values().map(|journal| journal.record.inputs.cut);
-        of_runs.chain(self.doubts.values().map(|doubt| doubt.record.cut)).collect()
+        crate::needs::cuts(self.journals.values(), self.doubts.values().map(|it| &it.record))
     }
 
     fn needs_audit(&self, run: Id) -> bool {
-        let journal = &self.journals[&run];
-        match journal.record.is_proved() {
-            true => journal.heads().attempt() > 1,
-            false => !journal.entries.is_empty() || self.has_doubts(run),
-        }
+        self.journals[&run].needs_audit(|| self.has_doubts(run))
     }
 
     /// Whether the run has ended, and its audit has yet to read its slices.
