@@ -14,7 +14,9 @@ use shardproof_store::{Blobs, Error};
 use shardproof_verifier::{Fr, VerifiedProof};
 
 use crate::{
-    Workshop, keys,
+    Workshop,
+    backup::contents::has_come_back,
+    keys,
     proofs::Proved,
     records::{EntryRecord, Journal, Statement, Stored, copy_of, decode},
     setback::Setback,
@@ -148,7 +150,11 @@ pub(crate) async fn save_proof(
     proof: &VerifiedProof,
 ) -> Result<Proved, Setback> {
     let (record, saved) = Proved::once_saved(spec, public, proof);
-    Ok(saved(Stored::save(&shop.blobs, keys::PROOFS, &record).await?))
+    let stored = Stored::save(&shop.blobs, keys::PROOFS, &record).await?;
+    if let Stored::Blob { key, .. } = &stored {
+        has_come_back(&shop.blobs, key).await?;
+    }
+    Ok(saved(stored))
 }
 
 /// Reads a proof and verifies it again. `key` must be that of the statement's circuit.

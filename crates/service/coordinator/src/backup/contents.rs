@@ -80,6 +80,11 @@ impl Copier {
         Ok(Self { from, to, present, accepted, unarchived, deployment, format, copied, unreadable })
     }
 
+    /// For records that are later than the backup. What that had given up may have been made again since.
+    pub async fn without_notes_of_backup(self) -> Result<Self> {
+        Ok(Self { accepted: given_up(&self.to).await?, ..self })
+    }
+
     /// A backup of an earlier format is the way back to the version that wrote it.
     pub fn in_format(self, format: u8) -> Self {
         Self { format, ..self }
@@ -469,9 +474,13 @@ pub async fn give_up(blobs: &Blobs, names: &BTreeSet<String>) -> Result<()> {
     let noted = given_up(blobs).await?;
     let add =
         async |name: &String| blobs.put(&format!("{GIVEN_UP}/{name}/{NOTE}"), "".into()).await;
-    let remove = async |name: &String| blobs.delete_prefix(&format!("{GIVEN_UP}/{name}")).await;
     each(names.difference(&noted), async |name| Ok(add(name).await?)).await?;
-    each(noted.difference(names), async |name| Ok(remove(name).await?)).await
+    each(noted.difference(names), async |name| Ok(has_come_back(blobs, name).await?)).await
+}
+
+/// Ends the note of a blob that has been stored again, if it has one. Its next loss is a new one.
+pub async fn has_come_back(blobs: &Blobs, name: &str) -> Result<(), Error> {
+    blobs.delete_prefix(&format!("{GIVEN_UP}/{name}")).await
 }
 
 /// The blobs that an operator has given up.

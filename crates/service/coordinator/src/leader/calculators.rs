@@ -6,6 +6,7 @@ use shardproof_circuit::Digest;
 use shardproof_store::Sealed;
 
 use super::{Leader, Result, unavailable};
+use crate::backup::contents::has_come_back;
 use crate::{ledger::Ledger, records::CalculatorRecord};
 
 impl Leader {
@@ -44,7 +45,8 @@ impl Leader {
         {
             let copies = known.blobs();
             let mended = try_join_all(copies.iter().map(|key| blobs.ensure(key, wasm.clone())));
-            return mended.await.map_err(unavailable).and(Ok(known));
+            mended.await.map_err(unavailable)?;
+            return has_come_back(blobs, &copies[0]).await.map_err(unavailable).and(Ok(known));
         }
         let begin = move |l: &mut Ledger, t: &str| l.begin_calculator(t, bytes);
         let upload = self.change_then(tenant, begin, |_, _, id| Ok(id)).await?;

@@ -15,6 +15,7 @@ use tokio::sync::{Notify, RwLock};
 use tokio::time::{sleep, timeout};
 
 use super::{Leader, Result, reads::Read, unavailable};
+use crate::backup::contents::{given_up, has_come_back};
 use crate::backup::key_hold;
 use crate::evidence::NamedKeys;
 use crate::ledger::{KeysInUse, Ledger, Retired};
@@ -82,11 +83,19 @@ impl Leader {
         }
     }
 
-    /// Keeps the stored keys of a circuit from the late deletes of any that was retired.
+    /// For a circuit whose stored keys are all sound. It keeps them from the late deletes of any that
+    /// was retired, and they no longer count as given up.
     pub async fn insure_keys(&self, circuit: Digest, key: &CutKey) -> Result<()> {
         let (blobs, rows) = (&self.shop.blobs, sources::rows(&key.verifying.relation, key.gates));
         let shards = key.chunks.iter().map(|chunk| keys::key(chunk.shard));
-        let all = shards.chain(sources::blobs(circuit, rows)).collect();
+        let all: BTreeSet<_> = shards.chain(sources::blobs(circuit, rows)).collect();
+        let noted = given_up(blobs).await.map_err(unavailable)?;
+        if !noted.is_empty() {
+            let others = key.chunks.iter().map(|it| it.basis).chain([Digest::of(&key.to_bytes())]);
+            for blob in &noted & &(&all | &others.map(keys::key).collect()) {
+                has_come_back(blobs, &blob).await.map_err(unavailable)?;
+            }
+        }
         for blob in blobs.threatened(all, self.shop.host.wall_clock()).await.map_err(unavailable)? {
             let is_sound = |bytes: &Bytes| {
                 blob == keys::key(Digest::of(bytes)) || sources::unseal(&blob, bytes).is_some()

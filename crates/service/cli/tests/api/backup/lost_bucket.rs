@@ -169,3 +169,25 @@ async fn shards_that_no_note_gives_up_fail_each_backup_until_a_restore_accepts_t
     run(service, stores, 0, "restore --accept-loss --from monday").await;
     run(service, stores, 0, "backup --out tuesday").await;
 }
+
+#[tokio::test]
+async fn what_was_given_up_and_made_again_is_missed_when_it_goes_again() {
+    let service = &Service::start(NO_WORKERS).await;
+    let (stores, process) = (&service.stores(), &service.cluster.coordinators[0].process);
+    let shard = keys::key(service.cut_key().await.chunks[0].shard);
+    fs::remove_file(service.blob(&shard)).unwrap();
+    run(service, stores, 1, "backup --out monday").await;
+    lose_the_bucket(service);
+    run(service, stores, 0, "restore --replace --accept-loss --from monday").await;
+    run(service, stores, 0, "backup --out tuesday").await;
+    process.restart().unwrap();
+    service.register_again().await;
+
+    fs::remove_file(service.blob(&shard)).unwrap();
+    assert_eq!(run(service, stores, 1, "backup --out wednesday").await["lacking"][0], shard);
+    lose_the_bucket(service);
+    assert_eq!(
+        run(service, stores, 1, "restore --replace --from tuesday").await["lacking"][0],
+        shard
+    );
+}

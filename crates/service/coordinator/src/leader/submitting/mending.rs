@@ -9,6 +9,7 @@ use shardproof_protocol::api::{JobStatus, LatestSpan, spans_of};
 use shardproof_store::{Blobs, Error};
 
 use super::{Leader, Result, unavailable};
+use crate::backup::contents::has_come_back;
 use crate::keys::{self, SliceRef};
 use crate::records::{Manifest, Statement, Stored};
 use crate::setback::Setback;
@@ -135,5 +136,6 @@ async fn repack(blobs: &Blobs, key: &str, slices: Vec<(SliceRef, String)>) -> an
         pack.resize(pack.len().max(start + slice.len()), 0);
         pack[start..][..slice.len()].copy_from_slice(&slice);
     }
-    Ok(blobs.put(key, pack.into()).await?)
+    blobs.put(key, pack.into()).await?;
+    Ok(has_come_back(blobs, key).await?)
 }
