@@ -6,8 +6,8 @@
 
 **Cause.** We had argued that a second service with the same receipt key looks the same. It does not: it cannot serve at the first one's URLs.
 
-**Fix.** A token also stands for its leader's `--advertise`. It counts for good if any coordinator on the roll has that URL. A loopback URL, or that of a single coordinator, goes with the host's name.
+**Fix.** A token also stands for its leader's `--advertise`. It counts for good if any coordinator on the roll has that URL. A loopback URL goes with the host's name. At first a single coordinator's did too, and an independent test found that its new machine was not stopped.
 
 **Cost.** A token is 16 digits longer. Each coordinator reads the roll from etcd once a second, in each cell.
 
-**Tests.** `so_it_does_if_the_bucket_has_a_new_address`.
+**Tests.** `so_it_does_if_the_bucket_has_a_new_address` and `a_single_coordinators_url_is_its_services_wherever_that_is_founded_again`.

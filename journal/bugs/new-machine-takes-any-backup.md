@@ -17,8 +17,20 @@
 
 **Fix.** The records name the latest term's receipt key by a hash. A restore with `--replace`, on a machine that never served the deployment, marks them as unvouched. If the first leader then has another key, any earlier token or seen mark of another deployment under that key raises the alarm.
 
-**Cost.** Three more fields in the record of terms. A backup of an earlier version names no key, so there the observer is enough. An operator who meant it runs `restore --accept-loss`.
+**Cost.** Three more fields in the record of terms. The right backup is stopped once if the key has changed since it was taken, and the new key has served another deployment. `restore --accept-loss` ends that, and loses nothing.
 
-**What no fix can tell.** `restore` itself still exits with 0. If no observer returns, or both services share one key, every input is that of the other service's own recovery.
+Our first try took a backup that names no key for one of another key. An independent test showed that this stopped the right backup of any earlier version, after a founding by mistake.
+
+## Still open
+
+`restore` itself exits with 0, since its inputs are those of the other service's own recovery. The wrong backup is then served in these cases:
+
+| case | the sound case that looks the same |
+|---|---|
+| No observer returns. | That service's own recovery. |
+| It brings its own `receipts.key`, as a single coordinator's does by default. | The same, and a client that shows a made-up token. The lost key's tokens cannot be checked. |
+| It has the same key, or is of an earlier version and names none. | The right backup, after a founding by mistake. |
+
+`another_services_backup_is_refused_though_it_brings_its_own_receipt_key` is expected to fail.
 
 **Tests.** `a_client_stops_another_services_backup_that_a_new_machine_has_restored` and `a_coordinator_refuses_the_backup_of_a_service_that_had_another_receipt_key`.

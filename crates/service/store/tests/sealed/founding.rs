@@ -203,22 +203,54 @@ async fn a_restore_that_accepts_a_loss_forgets_the_former_key_of_tokens() {
     assert_ne!(history([2; 32]).await, first);
 }
 
+/// Whether a coordinator that served one deployment with [`SECRET`], and now has `present_key`, refuses
+/// another's backup. An earlier version's backup names no key.
+async fn refuses_a_backup(its_key: Option<[u8; 32]>, present_key: [u8; 32]) -> bool {
+    let [ours, theirs, empty] = [Stores::new().await, Stores::new().await, Stores::new().await];
+    let with = |seen: SeenMarks, key: &[u8; 32]| seen.signing_as(key).with_secret(key);
+    let term = theirs.open_with(its_key.iter().fold(theirs.newcomer("there"), with)).await.unwrap();
+    let remembering = with(ours.newcomer("here"), &SECRET);
+    ours.open_with(remembering.clone()).await.unwrap();
+    let backup = Some(term.snapshot().await.unwrap().without_token_key(worth));
+    let (raw, blobs, seen) = (empty.raw.clone(), empty.blobs.clone(), empty.newcomer("new"));
+    let mut restoring = Restoring::look(raw, blobs, worth, backup, seen, 1).await.unwrap();
+    restoring.replace_former_stores();
+    restoring.fence(<_>::default()).await.unwrap();
+    restoring.finish(Vec::new()).await.unwrap();
+    let remembering = with(remembering, &present_key);
+    let is_refused = empty.open_with(remembering.clone()).await.is_err();
+    empty.restore_at("new", Restoring::accept_loss).await;
+    empty.open_with(remembering).await.unwrap();
+    is_refused
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_coordinator_refuses_the_backup_of_a_service_that_had_another_receipt_key() {
-    for (their_key, is_refused) in [([2; 32], true), (SECRET, false)] {
-        let [ours, theirs, empty] = [Stores::new().await, Stores::new().await, Stores::new().await];
-        let remembering = ours.newcomer("here").signing_as(b"ours").with_secret(&SECRET);
-        let term =
-            theirs.open_with(theirs.newcomer("there").with_secret(&their_key)).await.unwrap();
-        ours.open_with(remembering.clone()).await.unwrap();
-        let backup = Some(term.snapshot().await.unwrap().without_token_key(worth));
-        let (raw, blobs, seen) = (empty.raw.clone(), empty.blobs.clone(), empty.newcomer("new"));
-        let mut restoring = Restoring::look(raw, blobs, worth, backup, seen, 1).await.unwrap();
-        restoring.replace_former_stores();
-        restoring.fence(<_>::default()).await.unwrap();
-        restoring.finish(Vec::new()).await.unwrap();
-        assert_eq!(empty.open_with(remembering.clone()).await.is_err(), is_refused);
-        empty.restore_at("new", Restoring::accept_loss).await;
-        empty.open_with(remembering).await.unwrap();
+    assert!(refuses_a_backup(Some([2; 32]), SECRET).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_deployment_that_was_founded_by_mistake_stops_no_backup_that_may_have_its_key() {
+    for key in [Some(SECRET), None] {
+        assert!(!refuses_a_backup(key, SECRET).await);
     }
+}
+
+/// A single coordinator's backup brings the `receipts.key` of its folder.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue")]
+async fn another_services_backup_is_refused_though_it_brings_its_own_receipt_key() {
+    assert!(refuses_a_backup(Some([2; 32]), [2; 32]).await, "known issue: it is served");
+}
+
+#[tokio::test]
+async fn a_single_coordinators_url_is_its_services_wherever_that_is_founded_again() {
+    let lead = async |stores: &Stores, bucket| {
+        stores.open_with(stores.newcomer(bucket).serving(bucket, "http://first")).await.unwrap()
+    };
+    let [first, second] = [Stores::new().await, Stores::new().await];
+    let token = lead(&first, "/data").await.token(&SECRET);
+    let term = lead(&second, "http://s3/bucket").await;
+    term.commit(vec![put("circuit/0", "value")]).await.unwrap();
+    assert!(term.hear(&token, &SECRET).await.is_err());
 }
