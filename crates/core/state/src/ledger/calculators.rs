@@ -52,10 +52,4 @@ impl Ledger {
         self.commit(vec![put(CalculatorRecord::key(tenant, circuit), &record)]);
         Ok(())
     }
-
-    pub(super) fn calculator_folders(&self) -> impl Iterator<Item = Id> {
-        self.tenants.values().flat_map(|tenant| {
-            tenant.calculators.values().map(|it| it.upload).chain(tenant.arriving_calculator)
-        })
-    }
 }

@@ -68,11 +68,16 @@ impl Ledger {
 
     /// Those that are open, those whose witness a job or a span may still need, and those of calculators.
     pub fn uploads_in_use(&self) -> BTreeSet<Id> {
-        let jobs = self.tenants.values().flat_map(|tenant| tenant.jobs.values());
-        let witnesses = jobs.filter(|job| job.has_witness()).flat_map(|job| &job.witness);
-        let kept = self.uploads.keys().copied().chain(self.calculator_folders());
-        let for_spans = self.tenants.values().flat_map(|tenant| tenant.kept.values());
-        kept.chain(witnesses.map(|it| it.upload)).chain(for_spans.map(|it| it.upload)).collect()
+        let recorded = self
+            .tenants
+            .values()
+            .flat_map(|it| crate::needs::of_tenant(&it.jobs, &it.kept, &it.calculators));
+        let arriving = self.tenants.values().filter_map(|it| it.arriving_calculator);
+        recorded
+            .map(|(upload, ..)| upload)
+            .chain(arriving)
+            .chain(self.uploads.keys().copied())
+            .collect()
     }
 
     /// `None` unless the batch is live.
