@@ -15,7 +15,7 @@ use shardproof_lab::cluster::{Cluster, ClusterConfig, Role, credentials::RECEIPT
 use shardproof_lab::damage::{Lone, Meddling, Place, RawStores};
 use shardproof_protocol::{
     Identity, KeyFile,
-    api::{JobState, SpanMode, SpanRange},
+    api::{JobState, NextSpan, SpanMode, SpanRange},
 };
 use shardproof_store::StoreConfig;
 
@@ -105,6 +105,23 @@ async fn spans_go_on_after_a_restore_with_the_witnesses_that_were_kept() {
     let (_cluster, alice) = restored(&service, embedded(&service)).await;
     prove(&alice, 1, 2, 6).await;
     assert_eq!(service.spans_of(&alice).await, [&[0, 1][..], &[2, 3, 4, 5, 6]]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restored_service_knows_a_repeat_of_a_statement_that_only_a_span_proved() {
+    let service = Service::spanning(Shape { log_gates: 12, ..ARCHIVING }, SpanMode::Only).await;
+    service.submit_each(0..4).await;
+    service.alice.submit_span(0, SpanRange { first: 0, last: 3 }).await.unwrap();
+    service.await_archived("alice", 0).await;
+    succeeds(&service.stores(), "backup", "--out", &service.folder.path("backup")).await;
+    let (_cluster, alice) = restored(&service, embedded(&service)).await;
+    for (batch, statement) in [(4, 4), (5, 0)] {
+        let witness = service.witness(statement);
+        alice.submit(service.circuit, batch, &witness, <_>::default()).await.unwrap();
+    }
+    eventually("both are ready", async || alice.spanning().await.unwrap().ready.len() == 2).await;
+    let alone = NextSpan::Ready { batches: SpanRange { first: 4, last: 4 }, can_grow: false };
+    assert_eq!(alice.spanning().await.unwrap().next, alone);
 }
 
 /// The job is live in the snapshot, and ends long before the backup reads its slices.
