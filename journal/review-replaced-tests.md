@@ -109,3 +109,25 @@ Two more independent readers did the same. Their rows replace earlier ones about
 | `such_a_worker_proves_a_batch_…` | 3045666c, 418c50b0 | An expected failure was added, and removed since it did not show its bug. | As strict as before. The late seeds with one cell have no test in CI. |
 | The tests of staking | 8a5165a2, b4d1368e | Calls that could wait for ever now fail after 300 s. | Stricter. |
 | `check_freezing`, `relay/stalls.rs`, `operator/stored.rs`, `paid_once.rs`, `codecs.rs`, the intake's budgets | several | Shared setups, new arguments, and more cases. | As strict, or stricter. |
+
+## From 0ea461ea to c3e856cc
+
+Each row was read by somebody who had not made that change. Nothing was run.
+
+| test | change | verdict |
+|---|---|---|
+| `narrow_link.rs` (*earlier*) | Six seconds excuse it only if the client logged a direct PUT with no answer. | Stricter, as was asked. |
+| `so_do_those_of_real_workers` (*earlier*) | It demands a blow. | Stricter, as was asked. |
+| Laggards, in `watch/wire.rs` (*earlier*) | A request stops being an excuse once its connection is known to be broken. | Stricter, as was asked. |
+| A standby with a full disk, `a_clean_fleet_is_steady_…`, `marks/verdict_pages.rs` (*earlier*) | A case with no room, one attempt for each job, and the filter of format 8. | Each is the case that was asked for. |
+| `late_trials.rs`, `a_receipt_waits_a_day_for_that` | A receipt comes after a day, and a second one pays later. The late convict is `unchecked`, in place of `forfeited`. | Rightly changed: they demanded an endless wait. The liar must still be convicted and earn nothing. `second_receipts.rs` has the honest workers of a late mending. |
+| `nor_is_one_among_more_than_an_audit_replays` | Its old case is now a real test, on 4 seeds in place of 32. The expected failure has a smaller allowance. | Stricter. |
+| Second receipts, in the lab's checker and `tests/promises/history.py` | One may only credit lines that its first left unchecked. | As strict. Neither branch has a test of its own, and neither compares the two receipts' costs. |
+| `a_lost_slice_costs_only_…` | It gives each line's credit, `spare` among them. | As strict. |
+| `staking/contract.rs`, `faults.rs` | The contract's new calls and votes. | As strict. "No such pay" went with the Merkle paths, and each other refusal stands. |
+| `a_post_that_the_books_lack_…` | One more earlier price. | Rightly changed: the sum beside it always had that price. |
+| `tests/pay/audit.py` | A worker's own list bears out only a receipt that was lost before its payslip. It no longer needs a note that closes the run. | Rightly changed there. Slightly **looser** after lost books: it asks the market how much of such a run is still counted, and lets a worker keep more than it has then earned. No last check demands that later pay has made up for that. |
+| The recovery manual's test | It moved, and a relay, a market and judges now run through each loss. | Stricter. |
+| Expected failures that became real tests, in `exhaustion.rs`, `backstop.rs`, `late_trials.rs` and `staking/contract.rs` | | Stricter. |
+| The three scripts of `tests/known_issues`, `evm/cost.rs`, `damaged_spools.rs` | Real tests in Rust, with more cases. | As strict, or stricter. The key with slots is now made by the test. |
+| `relay/stalls/`, `stores/operations.rs`, `marks/overload.rs`, `quota.rs`, `lost_bucket.rs`, `relief/tests.rs`, `cells.mjs` | Shared setups, and more cases. | As strict, or stricter. |
