@@ -96,7 +96,8 @@ impl Intake {
         let work = async move {
             let _memory = intake.allowances.of(&call.tenant).inputs.take(bytes).await;
             drop(held);
-            intake.calculate(leader, call, key, record, inputs).await
+            // Without optimization, the copies of so large a future overflow a thread's stack.
+            Box::pin(intake.calculate(leader, call, key, record, inputs)).await
         };
         self.errands.run(name, work).await
     }
