@@ -22,7 +22,7 @@ use crate::evidence;
 use crate::keys::{self, SliceRef};
 use crate::needs::{self, Contents, Need};
 use crate::opening::worth;
-use crate::records::{JobRecord, Manifest, Records, Stored, Verdicts, decode, encode, key};
+use crate::records::{JobRecord, Manifest, Records, Stage, Stored, Verdicts, decode, encode, key};
 use crate::sources;
 
 const AT_ONCE: usize = 16;
@@ -265,10 +265,24 @@ impl Copier {
         let Some(job) = self.archived(&key::job(tenant, batch)).await? else {
             return Ok(Vec::new());
         };
-        let Some((statement, own)) = proof_of(&decode(&job)?) else { return Ok(Vec::new()) };
+        let job: JobRecord = decode(&job)?;
+        if let (Stage::Spanned(_), Some(statement)) = (&job.stage, job.statement) {
+            self.note_spanned(&key::statement(tenant, statement.digest)).await?;
+        }
+        let Some((statement, own)) = proof_of(&job) else { return Ok(Vec::new()) };
         let other = self.archived(&key::statement(tenant, statement)).await?;
         let proofs = other.and_then(|bytes| decode(&bytes).ok()).into_iter().chain([own]);
         Ok(proofs.filter(|it| !matches!(it, Stored::Inline(_))).map(|it| (statement, it)).collect())
+    }
+
+    /// The record of a spanned statement follows from its job, so it is made even if `from` lacks it.
+    async fn note_spanned(&self, record: &str) -> Result<()> {
+        let is_there = self.present.contains(&format!("archive/{record}"));
+        if self.from.is_some() && self.format == FORMAT && !is_there {
+            let archive = Archive::new(self.to.clone(), self.deployment, worth);
+            archive.add(record, &encode(&Stored::NO_PROOF)).await?;
+        }
+        Ok(())
     }
 
     /// A batch whose proof is lost serves any other of its statement.

@@ -10,7 +10,8 @@ use shardproof_protocol::SignedReceipt;
 use shardproof_store::{Archive, Blobs, Write};
 
 use crate::records::{
-    FeedHead, JobRecord, ReceiptRecord, Records, Stored, VERDICTS_A_PAGE, decode, encode, key, put,
+    FeedHead, JobRecord, ReceiptRecord, Records, Stage, Stored, VERDICTS_A_PAGE, decode, encode,
+    key, put,
 };
 use crate::registrations;
 use crate::storing::StoredValue;
@@ -61,7 +62,8 @@ impl CatchUp {
                 };
                 check_same_end(archive, &record, job).await?;
                 fills.push((record, encode(job)));
-                let proof = job.statement.zip(job.proof());
+                let none = matches!(job.stage, Stage::Spanned(_)).then_some(Stored::NO_PROOF);
+                let proof = job.statement.zip(job.proof().or(none.as_ref()));
                 fills.extend(proof.map(|(of, it)| (key::statement(name, of.digest), encode(it))));
             }
         }
