@@ -6,9 +6,10 @@
 
 **Cause.** A leader checked its bucket only with a read. Failed writes passed for a full bucket, which no standby could mend.
 
-**Fix.** This is one more plight in the rule for [making way](../../docs/service.md). A leader whose writes have all failed or hung for 2 s tries an empty blob, and pleads if that takes 2 s more.
+**Fix.** This is one more plight in the rule for [making way](../../docs/service.md). A leader whose writes have all failed or hung for 2 s tries a blob of 4 KiB, and pleads if that takes 2 s more.
 A standby offers to take over only if it can write that blob within 1 s, five times in a row. So a bucket that is full or slow for everybody moves no cell. A bid for a cell needs that write too.
+At first that blob was empty, and a second independent test kept the leader in place with a link that passed only short PUTs.
 
 **Cost.** A PUT for each bid, and one a second from each coordinator while the leader's writes fail. A standby of this version cannot read an earlier leader's pleas.
 
-**Test.** `so_does_one_whose_own_link_to_the_bucket_passes_only_reads` in `cli/tests/api/cut_off.rs`.
+**Tests.** `so_does_one_whose_own_link_to_the_bucket_passes_only_reads` and the next in `cli/tests/api/cut_off.rs`.

@@ -123,6 +123,15 @@ async fn a_leader_that_no_worker_has_ever_reached_makes_way() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn so_does_one_whose_own_link_to_the_bucket_passes_only_reads() {
+    makes_way_if_its_puts(|| Meddling::Answer(503)).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn or_only_reads_and_empty_blobs() {
+    makes_way_if_its_puts(|| Meddling::RefuseBody(503)).await;
+}
+
+async fn makes_way_if_its_puts(meet: fn() -> Meddling) {
     let service = Service::start(Shape { coordinators: 2, ..SMALL }).await;
     let (sound, muted) = pair(&service.cluster).await;
     let node = service.cluster.stores.as_ref().unwrap().config().s3.remove(0);
@@ -135,7 +144,7 @@ async fn so_does_one_whose_own_link_to_the_bucket_passes_only_reads() {
     service.submit(0, 0).await.unwrap();
     service.proved(0, 0).await;
     sound.process.restart().unwrap();
-    link.meddle(|request| request.starts_with("PUT ").then_some(Meddling::Answer(503)));
+    link.meddle(move |request| request.starts_with("PUT ").then(meet));
     eventually("the standby leads", async || crate::lone::readiness(sound).await.is_ok()).await;
     service.submit(1, 1).await.unwrap();
     service.proved(1, 1).await;

@@ -26,7 +26,9 @@ const SMALL_BYTES: u64 = 6 << 20;
 /// It stays when the reserve is given up, so a later leader can tell that from one never made.
 const MADE: &str = "_reserve/made";
 const TRIAL: &str = "_reserve/trial";
-/// A sound bucket takes an empty blob well within this.
+/// Several packets, since a link may pass only short ones.
+const PROBE_BYTES: usize = 4 << 10;
+/// A sound bucket takes so many well within this.
 const PROMPTLY: Duration = Duration::from_secs(1);
 
 /// What one process knows of its cell's reserve.
@@ -39,8 +41,8 @@ pub(super) struct Spare {
     inquiry: Arc<Mutex<()>>,
     /// Each term of this process holds a clone.
     right: Arc<()>,
-    /// When the first write began since the last that succeeded.
-    unwritten_since: watch::Sender<Option<Instant>>,
+    /// When the first write began since the last that succeeded, and how long one must be to count.
+    unwritten_since: watch::Sender<Option<(Instant, usize)>>,
 }
 
 impl Blobs {
@@ -55,7 +57,7 @@ impl Blobs {
         self.spare().is_some_and(|spare| spare.shortages.load(SeqCst) > 0)
     }
 
-    /// Whether the bucket promptly takes an empty blob from this process.
+    /// Whether the bucket promptly takes a small blob from this process.
     pub async fn takes_writes(&self) -> bool {
         self.spare().is_none() || self.takes_a_write_within(PROMPTLY).await
     }
@@ -64,20 +66,26 @@ impl Blobs {
     /// that is slow for everybody from seeming sound to one process, and shut to another.
     pub async fn takes_no_writes(&self) -> bool {
         let since = self.spare().and_then(|spare| *spare.unwritten_since.borrow());
-        since.is_some_and(|since| since.elapsed() > 2 * PROMPTLY)
+        since.is_some_and(|(since, _)| since.elapsed() > 2 * PROMPTLY)
             && !self.takes_a_write_within(2 * PROMPTLY).await
     }
 
     async fn takes_a_write_within(&self, time: Duration) -> bool {
-        let probe = format!("{TRIAL}/empty");
-        matches!(timeout(time, self.timed_write(&probe, Bytes::new())).await, Ok(Ok(())))
+        let probe = format!("{TRIAL}/probe");
+        let bytes = self.filler(&probe, PROBE_BYTES as u64);
+        matches!(timeout(time, self.timed_write(&probe, bytes)).await, Ok(Ok(())))
     }
 
     async fn timed_write(&self, key: &str, bytes: Bytes) -> Result<(), Error> {
         let since = self.spare().map(|spare| &spare.unwritten_since);
-        since.iter().for_each(|it| it.send_modify(|it| *it = it.or(Some(Instant::now()))));
+        let length = bytes.len().min(PROBE_BYTES);
+        let begin = |it: &mut Option<_>| {
+            let (_, longest) = it.get_or_insert((Instant::now(), 0));
+            *longest = length.max(*longest);
+        };
+        since.iter().for_each(|it| it.send_modify(begin));
         self.write(key, bytes).await?;
-        since.iter().for_each(|it| it.send_modify(|it| *it = None));
+        since.iter().for_each(|it| it.send_modify(|it| *it = it.filter(|it| it.1 > length)));
         Ok(())
     }
 

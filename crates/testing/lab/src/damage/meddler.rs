@@ -15,6 +15,8 @@ pub enum Meddling {
     Delay(Duration),
     /// With this status and a date of 1970, without reaching the store.
     Answer(u16),
+    /// A PUT gets that status, unless it is empty.
+    RefuseBody(u16),
     /// With these very bytes, without reaching the store.
     Say(String),
     /// Its connection is closed so much later, and it never reaches the store.
@@ -62,7 +64,12 @@ impl Meddler {
 async fn serve(client: TcpStream, target: String, rules: watch::Receiver<Rule>) -> io::Result<()> {
     let (mut client, mut line) = (BufReader::new(client), String::new());
     client.read_line(&mut line).await?;
-    let meddling = rules.borrow()(&line);
+    let mut meddling = rules.borrow()(&line);
+    if let Some(Meddling::RefuseBody(status)) = meddling {
+        let has = |head: &str, words| head.to_lowercase().contains(words);
+        while !has(&line, "\ncontent-length:") && client.read_line(&mut line).await? > 0 {}
+        meddling = (!has(&line, "\ncontent-length: 0\r")).then_some(Meddling::Answer(status));
+    }
     match meddling {
         Some(Meddling::Answer(status)) => {
             let head = "Date: Thu, 01 Jan 1970 00:00:00 GMT\r\nContent-Length: 0\r\nConnection: close\r\n\r\n";
