@@ -41,20 +41,25 @@ pub(crate) fn pages(client: &Client, first: u64) -> BoxStream<'_, Result<Read, E
     stream::try_unfold((client.follow(first), first), next).boxed()
 }
 
-/// Shows each published batch before number `end`, once all of them are settled.
+/// Shows each published batch before number `end` that can still be read.
 pub(crate) async fn each_before(
     client: &Client,
     end: u64,
     mut see: impl FnMut(&Batch),
 ) -> Result<(), Error> {
-    let (mut pages, mut next) = (pages(client, 0), 0);
-    while next < end
-        && let Some(read) = pages.next().await
-    {
-        if let Read::Page(page) = read? {
-            next = page.next;
-            let earlier = page.proofs.into_iter().filter(|it| it.batch < end);
-            earlier.flat_map(Batch::new).for_each(|batch| see(&batch));
+    let mut next = 0;
+    while next < end {
+        match client.proofs(next).await {
+            Ok(page) => {
+                next = page.next;
+                let earlier = page.proofs.into_iter().filter(|it| it.batch < end);
+                earlier.flat_map(Batch::new).for_each(|batch| see(&batch));
+            }
+            Err(error @ Error::Unreachable(_)) => return Err(error),
+            Err(error) => {
+                tracing::warn!("going on without batch {next}: {error}");
+                next += 1;
+            }
         }
     }
     Ok(())

@@ -86,8 +86,30 @@ async fn so_is_one_that_repeats_a_batch_from_before_a_shortened_start() {
     rig.expect(&[0, 1, 2]).await;
 }
 
-/// Of seven batches, the contract has the first few, and a restore has given up some from 1 on.
-async fn given_up(posted: u64) -> Rig {
+#[tokio::test]
+async fn even_if_another_batch_from_before_it_cannot_be_read() {
+    let rig = archived(5).await;
+    let coordinator = &rig.cluster.coordinators[0];
+    let proof = rig.client.proof(0).await.unwrap().proof;
+    rig.submit(7, &[3]).await;
+    rig.submit(8, &[7]).await;
+    let folder = coordinator.disk.join("blobs/archive");
+    let files = |kind: &str| folder.join(kind).join("tollgate").read_dir().unwrap().flatten();
+    // A batch leaves the metadata store before the next ones are archived.
+    eventually("batch 0 is in the archive alone", async || files("job").count() >= 2 * 8).await;
+    for file in files("job").chain(files("statement")).map(|it| it.path()) {
+        let has_proof = |bytes: Vec<u8>| bytes.windows(proof.len()).any(|it| it == &proof[..]);
+        if std::fs::read(&file).is_ok_and(has_proof) {
+            std::fs::write(file, "damaged").unwrap();
+        }
+    }
+    coordinator.process.restart().unwrap();
+    let said = rig.run(0, "--from 4 --at 4 --until 8 --patience 5").await;
+    assert!(said.contains("going on without batch 0"), "{said}");
+}
+
+/// Of seven batches, the contract has the first few, and some are archived.
+async fn archived(posted: u64) -> Rig {
     let rig = Rig::start().await;
     let coordinator = &rig.cluster.coordinators[0];
     coordinator.process.restart_once_with(|it| it.flag("--recent-batches", "1")).unwrap();
@@ -102,8 +124,15 @@ async fn given_up(posted: u64) -> Rig {
     let archived =
         || std::fs::read_dir(blobs.join("archive/job/tollgate")).map_or(0, Iterator::count);
     eventually("some are archived", async || archived() >= 4).await;
+    rig
+}
+
+/// The same, and a restore has given up some from 1 on.
+async fn given_up(posted: u64) -> Rig {
+    let rig = archived(posted).await;
+    let coordinator = &rig.cluster.coordinators[0];
     coordinator.process.kill();
-    std::fs::remove_dir_all(&blobs).unwrap();
+    std::fs::remove_dir_all(coordinator.disk.join("blobs")).unwrap();
     rig.maintain("restore --replace --accept-loss --from").await;
     coordinator.process.restart().unwrap();
     rig
