@@ -58,3 +58,5 @@ Examinations have one thread of their own, since the tenant's next batch could h
 A leader can die as an answer arrives, so no order of writes puts every answer on record. [The next leader asks the workers for those](bugs/unrecorded-lot-is-forgotten.md).
 
 **Tests.** The coordinator's `tests/core/lots.rs` and `leader/lots/tests.rs`, and `lots_are_paid_by_the_time_of_their_own_batch_…`.
+
+They had only been seen to pass, so we took three parts of the fix out, one at a time. Without notes for lots, three tests of the first file failed. Without a recorded tab, three of the second did. Without a run for lots alone, the tests never ended.

@@ -247,6 +247,7 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [Rebuilt books paid again what a claim of dd873cc had paid](old-claim-is-paid-again.md)
 - [Both copies of an older proof or receipt were one block](old-copies-share-a-block.md)
 - [A single coordinator answered from an old disk](old-disk-answers.md)
+- [The note of an accepted loss hid the next one](old-note-hides-a-new-loss.md)
 - [Old records were believed](old-records-believed.md)
 - [A restore dropped a backup's live job for an older, damaged store](older-damaged-store-drops-a-job.md)
 - [One cell with no leader froze the autoscaler](one-cell-away-freezes-the-autoscaler.md)
