@@ -195,3 +195,18 @@ async fn a_span_whose_copy_keeps_giving_errors_is_mended_from_its_batches() {
     assert_eq!(service.spans_of(&service.alice).await, [[0, 1, 2, 3]]);
     assert_eq!(service.alice.spans().status(0).await.unwrap().tries, 1);
 }
+
+#[tokio::test]
+async fn it_is_made_again_if_a_kept_witness_gives_errors_too() {
+    let service = Service::spanning(SHAPE, SpanMode::Both).await;
+    let span = async {
+        service.submit_each(0..2).await;
+        service.proved(1, 1).await;
+        service.cluster.fleet.workers().iter().for_each(|it| it.process.kill());
+        service.call("alice", "PUT /v1/spans/0", r#"{"first": 0, "last": 1}"#).await.ok();
+    };
+    spoil_uploads_of(&service, span).await;
+    service.cluster.fleet.add(vec![Role::Worker]).unwrap();
+    service.span_until(2, "").await;
+    assert_eq!(service.spans_of(&service.alice).await, [[0], [1]]);
+}

@@ -62,12 +62,13 @@ impl Leader {
         let found = self.unreadable(&spans_of(tenant), latest.span).await?;
         let found = found.filter(|(job, bad)| bad.iter().any(|it| job.has_in_witness(it)));
         let Some((job, bad)) = found else { return Ok(()) };
-        let Some(own) = self.manifest_of(&job).await? else { return self.make_way(job).await };
+        let Some(own) = self.manifest_in(&job.manifest).await? else {
+            return self.make_way(job).await;
+        };
         let (blobs, mut sources) = (&self.shop.blobs, BTreeMap::new());
         for batch in latest.batches.first..=latest.batches.last {
             if let Some(part) = self.peek_ledger(tenant, move |l, t| Ok(l.ready(t, batch))).await?
-                && let Some(Manifest { slices, .. }) =
-                    part.manifest.salvage(blobs).await.map_err(unavailable)?
+                && let Some(Manifest { slices, .. }) = self.manifest_in(&part.manifest).await?
             {
                 sources.extend(slices.iter().map(|it| (it.digest, keys::slice(part.upload, it))));
             }
@@ -78,7 +79,12 @@ impl Leader {
                 slices.map(|it| Some((*it, sources.get(&it.digest)?.clone()))).collect();
             match slices {
                 Some(slices) if slices.is_empty() => {}
-                Some(slices) => repack(blobs, &key, slices).await.map_err(unavailable)?,
+                Some(slices) => match repack(blobs, &key, slices).await {
+                    Err(error) if error.downcast_ref().is_some_and(Error::needs_mending) => {
+                        return self.make_way(job).await;
+                    }
+                    copied => copied.map_err(unavailable)?,
+                },
                 None => return self.make_way(job).await,
             }
         }
@@ -86,8 +92,8 @@ impl Leader {
     }
 
     /// `None` if it is lost or unreadable.
-    async fn manifest_of(&self, job: &JobInputs) -> Result<Option<Manifest>> {
-        match job.manifest.salvage(&self.shop.blobs).await {
+    async fn manifest_in(&self, stored: &Stored) -> Result<Option<Manifest>> {
+        match stored.salvage(&self.shop.blobs).await {
             Err(Error::Unreadable(_)) => Ok(None),
             read => read.map_err(unavailable),
         }
@@ -104,7 +110,9 @@ impl Leader {
         if Stored::name(&folder, sent).0 == job.manifest {
             Stored::save(blobs, &folder, sent).await.map_err(unavailable)?;
         }
-        let Some(own) = self.manifest_of(&job).await? else { return self.make_way(job).await };
+        let Some(own) = self.manifest_in(&job.manifest).await? else {
+            return self.make_way(job).await;
+        };
         let mut packs = BTreeMap::<Digest, Vec<_>>::new();
         for (own, sent) in own.slices.into_iter().zip(&sent.slices) {
             packs.entry(own.pack).or_default().push((own, keys::slice(from, sent)));
