@@ -54,6 +54,8 @@ class Auditor:
         self.by_contract, self.by_hand, self.prices = defaultdict(Counter), defaultdict(Counter), {}
         # By run, the digest of the receipt that was paid, and the cost of one lot in it.
         self.digests, self.lot_costs, self.feed, self.most = {}, Counter(), set(), Counter()
+        # By worker, the wei that it has had for receipts that nobody has, less its later pay.
+        self.forgotten = Counter()
 
     def files(self):
         return sorted(self.stage.dir.glob("books/receipts/*.json"))
@@ -121,10 +123,16 @@ class Auditor:
         """Nobody has those receipts any more, so claims must pay whatever the books now lack of them."""
         self.stage.stake("collect", name)
         runs, paid = self.unannounced(Record(self.stage.dir / name), worker), self.by_contract[worker]
+        feed, left = self.stage.json(f"receipts --token {token('market')}"), Counter()
+        for receipt in (it["receipt"]["receipt"] for it in feed):
+            for account in (it for it in receipt["workers"] if it["worker"].lower() == worker):
+                lines = (it for it in account["lines"] if it["credit"] in EARNED)
+                left[receipt["run"]] = sum(receipt["costs"][it["barrier"]] for it in lines)
+        payslips = Record(self.stage.dir / name).payslips
         for run in runs:
-            status, counted = call(self.stage.counter, "POST", f"/v1/runs/{worker}", [run])
-            assert status == 200, "the market is away"
-            paid[run] = min(paid[run], counted.get(run, 0))
+            rest = min(paid[run], max([left[run], *payslips[run]]))
+            self.forgotten[worker] += (paid[run] - rest) * self.prices[run]
+            paid[run] = rest
         self.cases["receipts without payslips"] += len(runs)
 
     def check(self, name, worker):
@@ -140,6 +148,8 @@ class Auditor:
 
         # Such a receipt's pay comes out of later pay.
         most = self.most[worker] = max(self.most[worker], wei)
+        assert most - wei <= self.forgotten[worker], f"{name} has had {most} wei for {wei}"
+        self.forgotten[worker] = most - wei
 
         def has_collected():
             self.stage.stake("collect", name)
