@@ -50,10 +50,7 @@ impl Twin {
                 let earned = first.as_ref().map_or(0, Payslip::earned);
                 cost.saturating_sub(claimed.max(self.counted).max(earned))
             }
-            Some(first) => {
-                let unchecked = first.lines.iter().filter(|it| it.2 == Credit::Unchecked);
-                cost.min(first.cost(unchecked.map(|it| it.1)).saturating_sub(claimed))
-            }
+            Some(first) => cost.min(first.unchecked().saturating_sub(claimed)),
             None => cost,
         }
     }

@@ -138,6 +138,11 @@ impl Payslip {
         costs.fold(0, |sum, &cost| sum.saturating_add(cost))
     }
 
+    /// The cost of the lines that a [second receipt](Receipt::second_of) may pay for.
+    pub fn unchecked(&self) -> u64 {
+        self.cost(self.lines.iter().filter(|line| line.2 == Credit::Unchecked).map(|line| line.1))
+    }
+
     /// The cost of the lines that a market should pay for.
     pub fn earned(&self) -> u64 {
         self.cost(self.lines.iter().filter(|line| line.2.is_earned()).map(|line| line.1))

@@ -1,13 +1,16 @@
 //! What each run adds to its workers' earnings. The sums change only together with these.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use alloy_primitives::U256;
 use anyhow::Result;
 use redb::{ReadableTable, Table, TableDefinition, WriteTransaction};
 use serde::{Deserialize, Serialize};
 use shardproof_circuit::Digest;
-use shardproof_protocol::{Address, Id, Payslip, Settled, api::NumberedReceipt};
+use shardproof_protocol::{
+    Address, Id, Payslip, Settled,
+    api::{NumberedReceipt, Receipt},
+};
 
 use super::EARNED;
 
@@ -30,6 +33,12 @@ pub(super) struct Entry {
     /// Those of them that [count as paid in full](Settled::is_against_another).
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub(super) against_another: BTreeSet<Settled>,
+    /// What its first receipt left to a second one. Earlier versions did not say.
+    #[serde(default)]
+    pub(super) unchecked: Option<BTreeMap<Address, u64>>,
+    /// What was paid for a second receipt that is lost. The run may have ended again with those lines.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub(super) lost_second: BTreeMap<Address, u64>,
 }
 
 impl Entry {
@@ -43,6 +52,11 @@ impl Entry {
         for account in &receipt.workers {
             self.raise(account.worker, receipt.earned(account.worker), price);
         }
+        let all = receipt
+            .workers
+            .iter()
+            .map(|it| (it.worker, Payslip::of(receipt, it.worker).unchecked()));
+        self.unchecked = Some(all.filter(|it| it.1 > 0).collect());
         for claim in &self.claims {
             let lines = Payslip::of(receipt, claim.worker).lines;
             let lacks = |at: &_| !lines.iter().any(|it| (it.0, it.1) == *at && it.2.is_earned());
@@ -78,6 +92,10 @@ impl Entry {
                 ..it.clone()
             });
             let owed = Settled::rest(cost, &Vec::from_iter(own));
+            let of = |all: &BTreeMap<_, u64>| all.get(&worker).copied().unwrap_or(0);
+            let again =
+                self.unchecked.as_ref().map(|it| of(&self.lost_second).saturating_sub(of(it)));
+            let owed = owed.saturating_sub(again.unwrap_or(0));
             (worker, U256::from(owed) * U256::from(self.price))
         })
     }
@@ -102,6 +120,21 @@ impl<'a> Entries<'a> {
     }
 
     pub(super) fn put(&mut self, run: Id, entry: &Entry) -> Result<()> {
+        if entry.receipt.is_none() {
+            let in_full = entry.claims.iter().filter(|it| it.in_full);
+            let paid = |worker| {
+                let claimed = Settled::total(in_full.clone().filter(|it| it.worker == worker));
+                (worker, claimed.max(entry.cost(worker).unwrap_or(0)))
+            };
+            let workers =
+                in_full.clone().map(|it| it.worker).chain(entry.costs.iter().map(|it| it.0));
+            let (lost_second, first) = (workers.map(paid).collect(), Receipt::second_of(run));
+            self.replace(first, &Entry { lost_second, ..self.get(first)? })?;
+        }
+        self.replace(run, entry)
+    }
+
+    fn replace(&mut self, run: Id, entry: &Entry) -> Result<()> {
         for (worker, wei) in entry.dues() {
             self.adjust(worker, |earned| earned + wei)?;
         }

@@ -298,3 +298,28 @@ fn nor_if_that_claim_lists_no_answers_and_both_receipts_have_one_number() {
     let owed = count(&books, 0.into(), &page(1, 0.into(), &[1]), 1).unwrap();
     assert!(owed == 4, "known issue: it passes for the receipt that the claim was against");
 }
+
+#[test]
+fn a_lost_second_receipt_is_paid_once_though_its_run_ends_again() {
+    let (run, signer) = (Receipt::second_of(Id([1; 16])), Identity::from_seed([1; 32]));
+    let claims = [Settled { worker: WORKER, run, cost: 10, in_full: true, ..Settled::default() }];
+    for (credit, is_early) in
+        [(Credit::Redone, true), (Credit::Redone, false), (Credit::Unchecked, true)]
+    {
+        let mut receipt = page(1, 0.into(), &[1]).remove(0).receipt.receipt;
+        receipt.workers[0].lines[1].credit = credit;
+        receipt.steps = vec!["wires".into()];
+        let again = [SignedReceipt::sign(&signer, receipt).into()];
+        let dir = tempfile::tempdir().unwrap();
+        let books = Books::open(dir.path(), "one").unwrap();
+        books.set_off(&[].into(), &claims[..usize::from(is_early)]).unwrap();
+        count(&books, 0.into(), &again, 1).unwrap();
+        books.set_off(&[].into(), &claims).unwrap();
+        assert_eq!(books.earned_by(WORKER).unwrap(), U256::from(10));
+        let mut tally = Tally::new(signer.address());
+        tally.add_settled(&claims[0]);
+        tally.add(&again[0]).unwrap();
+        let earned = tally.unproved_cost[&WORKER].iter().filter(|it| it.0.is_earned());
+        assert_eq!(earned.map(|it| it.1).sum::<u64>(), 10);
+    }
+}
