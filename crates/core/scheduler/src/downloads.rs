@@ -108,19 +108,22 @@ impl Scheduler {
         let (cut, keys) = (run.workload.keys.cut, run.workload.reads(owed.barrier, owed.chunk));
         if owed.downloads && !self.fleet.workers[&address].holds_all(keys) {
             traffic.cold_requests += 1;
+            let lacking = keys.iter().filter(|key| !self.fleet.workers[&address].holds(key));
+            let needed = lacking.map(|key| key.bytes).sum();
             let added = self.await_keys(address, &Vec::from(keys));
             self.downloads.traffic.awaited_bytes += added;
             self.note_fetcher(address, cut, owed.chunk);
-            self.set_due(address, added);
+            self.set_due(address, added, needed);
         }
     }
 
-    /// One more request for the same keys gains it no time.
-    fn set_due(&mut self, address: Address, added: u64) {
+    /// One more request for the same keys gains it no time. The request's own sizes hold, even if
+    /// its keys were ordered ahead with others.
+    fn set_due(&mut self, address: Address, added: u64, needed: u64) {
         let Acceptable { round_trip, link_bytes_per_s, .. } = self.tuning.acceptable;
         if added > 0 || !self.lacks_keys(&self.fleet.workers[&address]) {
             let awaited = self.downloads.workers.get_mut(&address).expect("it lacks some");
-            let time = awaited.keys.values().sum::<u64>() * SECOND / link_bytes_per_s;
+            let time = awaited.keys.values().sum::<u64>().max(needed) * SECOND / link_bytes_per_s;
             awaited.due = self.now + round_trip + time;
         }
     }
