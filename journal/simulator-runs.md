@@ -37,3 +37,14 @@ The mix was that of the first run, and time ran out again. These failed, and we 
 | 1000647699872 |  | It ended 58 s too late, though every promise held. |
 | 1000647745378 | `--stacked` | It ended 15 s too late, though every promise held. |
 | 1000647871182 | `--stacked --cells 3` | It ended 35 s too late, though every promise held. |
+
+## On fc90846f
+
+3,600 fresh seeds passed, from 731000400 on: 400 each with and without disasters for PST, powers of tau, `--stacked` and `--cells 3`, and 400 more with cells.
+
+Two tests of the model failed there, after changes to the scheduler had moved their draws.
+
+| test | what we found |
+|---|---|
+| `churn_does_not_make_the_store_the_bottleneck` | The scheduler named two laggards that the messages did not bear out. The model enlarges a run's keys, but not those that are ordered ahead, so such a download had next to no time. A request's own sizes now set its time. The model's budget for keys still counts prefetches too low. |
+| `neither_a_backlog_in_one_cell_nor_a_crowd_in_another_starves_a_cell` | One job took 30.5 s, of 30. We did not trace it. The test passes since seeds with several cells run the rule for making way, which only moved the draws again. So its margin is thin. |

@@ -217,6 +217,7 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [One damaged blob of a journal dropped a barrier from the receipt](lost-replies-go-unpaid.md)
 - [No claim stood for the accepted work of a run that a restore had lost](lost-run-gives-no-claim.md)
 - [A lost run gave no claim if its payslip had come](lost-run-with-a-payslip.md)
+- [A second receipt that a restore had lost was paid twice](lost-second-receipt-is-paid-twice.md)
 - [A liar in a large run went free if its journal's blobs were lost](lost-signatures-free-a-liar.md)
 - [Lots could go unpaid, and nothing slowed their tenant](lots-go-unpaid.md)
 - [Lots were paid twice after a restore](lots-paid-twice.md)
