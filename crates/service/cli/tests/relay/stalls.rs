@@ -90,18 +90,15 @@ async fn so_is_one_that_repeats_a_batch_from_before_a_shortened_start() {
 async fn even_if_another_batch_from_before_it_cannot_be_read() {
     let rig = archived(5).await;
     let coordinator = &rig.cluster.coordinators[0];
-    let proof = rig.client.proof(0).await.unwrap().proof;
     rig.submit(7, &[3]).await;
     rig.submit(8, &[7]).await;
-    let folder = coordinator.disk.join("blobs/archive");
-    let files = |kind: &str| folder.join(kind).join("tollgate").read_dir().unwrap().flatten();
+    let record = |kind: &str, batch: u64| {
+        coordinator.disk.join(format!("blobs/archive/{kind}/tollgate/{batch:020}"))
+    };
     // A batch leaves the metadata store before the next ones are archived.
-    eventually("batch 0 is in the archive alone", async || files("job").count() >= 2 * 8).await;
-    for file in files("job").chain(files("statement")).map(|it| it.path()) {
-        let has_proof = |bytes: Vec<u8>| bytes.windows(proof.len()).any(|it| it == &proof[..]);
-        if std::fs::read(&file).is_ok_and(has_proof) {
-            std::fs::write(file, "damaged").unwrap();
-        }
+    eventually("batch 0 is in the archive alone", async || record("job", 7).exists()).await;
+    for kind in ["job", "copy/job"] {
+        std::fs::write(record(kind, 0), "damaged").unwrap();
     }
     coordinator.process.restart().unwrap();
     let said = rig.run(0, "--from 4 --at 4 --until 8 --patience 5").await;
