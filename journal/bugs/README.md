@@ -374,6 +374,7 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [After `--off` during a span, or a failed span, no span followed](spans-stop-after-off.md)
 - [A spool that was cut short killed the leader](spool-cut-short-kills-the-leader.md)
 - [Answers about uploads were stale](stale-answers-about-uploads.md)
+- [A dead coordinator's last bid won it a cell again](stale-bid-wins-a-cell.md)
 - [A stale try of a plain upload ended the sound one with `conflict`](stale-call-ends-a-sound-one.md)
 - [A long-lived client kept a stale cut key](stale-cut-key.md)
 - [A registration was told that a key was lost, just after it was mended](stale-key-lost.md)

@@ -119,6 +119,8 @@ async fn take_a_bid(led: &[&Node], known: &mut BTreeMap<u32, Vec<u8>>) {
         && let Some(term) = leader.shop.archive.term()
         && let Ok(Ok(())) = timeout(4 * PERIOD, term.post(HEIR, heir.into())).await
     {
+        // The bidder may bid once more before it wins, and that bid must not count if the cell returns.
+        known.remove(&node.cell());
         node.hand_over();
     }
 }
