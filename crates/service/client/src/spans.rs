@@ -12,6 +12,11 @@ impl Client {
         Self { reads_spans: true, ..self.clone() }
     }
 
+    /// What its numbers count, for messages.
+    pub fn noun(&self) -> &'static str {
+        if self.reads_spans { "span" } else { "batch" }
+    }
+
     /// How far the tenant's spans have come.
     pub async fn spanning(&self) -> Result<Spanning, Error> {
         self.transport.get("/v1/spans").await

@@ -29,7 +29,7 @@ pub(crate) fn pages(client: &Client, first: u64) -> BoxStream<'_, Result<Read, E
                     return Ok(Some((Read::Page(page), (follower, next))));
                 }
                 Err(error) if error.code() == Some(ErrorCode::Conflict) => {
-                    tracing::warn!("going on without batch {from}: {error}");
+                    tracing::warn!("going on without {} {from}: {error}", client.noun());
                     return Ok(Some((Read::Lost, (client.follow(from + 1), from + 1))));
                 }
                 Err(error) if is_passing(&error) => tracing::warn!("trying again: {error}"),
@@ -57,7 +57,7 @@ pub(crate) async fn each_before(
             }
             Err(error @ Error::Unreachable(_)) => return Err(error),
             Err(error) => {
-                tracing::warn!("going on without batch {next}: {error}");
+                tracing::warn!("going on without {} {next}: {error}", client.noun());
                 next += 1;
             }
         }

@@ -15,8 +15,7 @@ use shardproof_verifier::{ContractForm, MAX_TRANSACTION_GAS, Proof, VerifyingKey
 pub(crate) const MAX_TRANSACTION_BYTES: usize = 128 << 10;
 
 /// A published batch that the contract will never take.
-#[derive(Clone, Debug, Serialize, thiserror::Error)]
-#[error("the contract will never take batch {batch}: {reason}")]
+#[derive(Clone, Debug, Serialize)]
 pub struct Refusal {
     /// The service's number.
     pub batch: u64,
@@ -238,13 +237,17 @@ impl Queue {
     fn append(&mut self, published: PublishedProof) -> Result<(), String> {
         let mut batch = Batch { lost_before: self.lost, ..Batch::new(published)? };
         if self.has_roots {
+            let noun = if self.has_spans { "span" } else { "batch" };
             let (old_root, new_root) = batch.roots()?;
             let gap = self.last.filter(|(_, root)| *root != old_root);
             // A tenant gets a lost proof back by submitting its statement as a later batch.
             let repeats = batch.witnesses().take_while(|it| self.earlier.contains(it)).count();
             let news = batch.inputs.get(repeats * batch.width).copied();
             if gap.is_some() && (news.is_none() || self.earlier.contains(&batch.statement)) {
-                tracing::info!("batch {} repeats an earlier one, and is passed over", batch.number);
+                tracing::info!(
+                    "{noun} {} repeats an earlier one, and is passed over",
+                    batch.number
+                );
                 return Ok(());
             }
             if self.has_spans && gap.is_some_and(|(_, root)| Some(root) == news) {
@@ -252,7 +255,7 @@ impl Queue {
             } else if let Some((last, root)) = gap.filter(|_| self.lost == 0) {
                 self.refused = Some(batch.statement);
                 return Err(format!(
-                    "it starts at root {old_root}, but batch {last} ends at {root}"
+                    "it starts at root {old_root}, but {noun} {last} ends at {root}"
                 ));
             }
             self.last = Some((batch.number, new_root));

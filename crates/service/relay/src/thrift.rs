@@ -50,7 +50,7 @@ impl Thrift {
         let is_early =
             self.0.values().all(|since| since.elapsed().unwrap_or_default() < rule.max_wait);
         for batch in new.into_iter().filter(|_| is_early) {
-            tracing::info!(base_fee, "batch {batch} waits for cheaper gas");
+            tracing::info!(base_fee, "{} {batch} waits for cheaper gas", client.noun());
         }
         is_early
     }

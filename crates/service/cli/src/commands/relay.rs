@@ -64,9 +64,10 @@ pub struct Args {
 }
 
 pub fn run(args: Args, output: Output) -> Result<Outcome> {
+    let noun = args.series.noun();
     ensure!(
         args.rollup.is_none() || args.from.is_some() == args.at.is_some(),
-        "with --rollup, --from needs --at, the contract's number for that batch"
+        "with --rollup, --from needs --at, the contract's number for that {noun}"
     );
     let cheap_gas = |(base_fee, wait)| CheapGas { base_fee, max_wait: Duration::from_secs(wait) };
     let config = Config {
@@ -86,7 +87,6 @@ pub fn run(args: Args, output: Output) -> Result<Outcome> {
         at: args.at.or(args.from).unwrap_or(0),
         until: args.until,
     };
-    let noun = args.series.noun();
     let report = |accepted: Accepted| {
         let Accepted { batch, position, statement } = accepted;
         let line = match config.target {
@@ -102,7 +102,7 @@ pub fn run(args: Args, output: Output) -> Result<Outcome> {
     };
     let remedy = match config.target {
         Target::Rollup(_) => format!(
-            "To go on, submit what follows the contract's root as a later batch N, and start every \
+            "To go on, submit what follows the contract's root as a later {noun} N, and start every \
              relay with `--from N --at {}`",
             refusal.at
         ),
@@ -110,5 +110,6 @@ pub fn run(args: Args, output: Output) -> Result<Outcome> {
             format!("To pass over it, start every relay with `--from {}`", refusal.batch + 1)
         }
     };
-    output.no(&refusal, format!("{refusal}. {remedy}"))
+    let (number, reason) = (refusal.batch, &refusal.reason);
+    output.no(&refusal, format!("the contract will never take {noun} {number}: {reason}. {remedy}"))
 }

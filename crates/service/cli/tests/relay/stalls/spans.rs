@@ -38,6 +38,16 @@ async fn a_repeated_batch_is_passed_over_as_a_span_of_its_own() {
 }
 
 #[tokio::test]
+async fn a_refusal_and_its_remedy_give_the_numbers_of_spans_as_such() {
+    let rig = Rig::start().await;
+    prove(&rig, &[&[0, 1], &[0], &[3, 4]]).await;
+    let said = rig.run(1, "--spans").await;
+    for words in ["span 1 repeats", "never take span 2", "but span 0 ends", "a later span N"] {
+        assert!(said.contains(words), "{said}");
+    }
+}
+
+#[tokio::test]
 async fn a_start_that_was_shortened_goes_on_after_a_restore_has_cut_the_spans_anew() {
     let rig = Rig::start().await;
     rig.maintain("backup --out").await;
