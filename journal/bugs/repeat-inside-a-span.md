@@ -13,6 +13,19 @@ At first a backup left those records out. `backup` and `restore` now make them f
 
 **Cost.** One more field in format 9, and two more small blobs for each spanned batch. A tenant whose batches all have one statement gets spans of one batch under `--only` too.
 
-**What is left.** A statement that an earlier version spanned and archived has no such record until a `restore --from`, so its repeat is not noticed. A tenant that names a span's batches itself may still include a repeat.
+**What is left.** A tenant that names a span's batches itself may still include a repeat.
 
 **Test.** `a_batch_that_repeats_a_statement_is_a_span_by_itself`.
+
+## What format 8 archived
+
+A statement that format 8 spanned and archived has no such record, so its repeat went unnoticed after the upgrade.
+
+**Fix.** Before a leader first shows a tenant its next span, it reads the jobs that an earlier format archived, and keeps the spanned statements in memory. A job's seal names its format. The leader reads 32 jobs at a time, and stops when none of them is old.
+A job with no sound copy is left out, since it must not stop the spans. If all 32 reads fail as in an outage, the spans go on too, and the next call tries again. A repeat of a job that could not be read can thus be missed.
+
+**Not chosen.** Writing the missing records would save later leaders nothing, unless a new record said that all are there. That changes the format.
+
+**Cost.** For each tenant with spans, each leader reads one blob for every batch that was archived before the upgrade, and up to 64 more. That tenant's spans wait meanwhile. We did not time a large archive.
+
+**Test.** `so_is_a_repeat_of_what_format_8_spanned_and_archived`.

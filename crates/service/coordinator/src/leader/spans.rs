@@ -1,6 +1,7 @@
 //! A tenant's calls on its spans.
 
 mod past;
+mod unlisted;
 
 use shardproof_protocol::Id;
 use shardproof_protocol::api::{
@@ -8,6 +9,7 @@ use shardproof_protocol::api::{
 };
 use shardproof_store::Sealed;
 
+pub(super) use self::unlisted::Unlisted;
 use super::{Leader, Result, jobs::statement_of};
 use crate::{
     ledger::{Fullness, Ledger},
@@ -28,7 +30,16 @@ impl Leader {
     }
 
     async fn show_spanning(&self, tenant: &str) -> Result<Spanning> {
-        let spanning = self.read(tenant, |l, t| Ok(l.spanning(t))).await?;
+        let unlisted = self.unlisted(tenant).await;
+        let spanning = if unlisted.is_empty() {
+            self.read(tenant, |l, t| Ok(l.spanning(t))).await?
+        } else {
+            let note = move |l: &mut Ledger, t: &str| {
+                l.note_spanned(t, &unlisted);
+                Ok(())
+            };
+            self.change_then(tenant, note, |l, t, ()| Ok(l.spanning(t))).await?
+        };
         let (jobs, record) = (
             |name: &str| key::job(name, 0)..=key::job(name, u64::MAX),
             SpanningRecord::key(tenant),

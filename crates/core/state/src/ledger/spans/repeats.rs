@@ -4,6 +4,9 @@
 
 use std::collections::BTreeSet;
 
+use shardproof_circuit::Digest;
+use shardproof_protocol::api::SpanMode;
+
 use super::{Ledger, Tenant};
 use crate::records::{JobRecord, Stage, Statement};
 
@@ -25,6 +28,19 @@ impl Tenant {
 }
 
 impl Ledger {
+    /// Whether the tenant's batches can join a span.
+    pub fn spans_are_on(&self, name: &str) -> bool {
+        self.tenants.get(name).is_some_and(|it| it.spanning.mode != SpanMode::Off)
+    }
+
+    /// Spans have proved these statements, for batches that are now archived.
+    pub fn note_spanned(&mut self, name: &str, statements: &BTreeSet<Digest>) {
+        let tenant = self.tenant(name);
+        let repeats = tenant.spannable().filter(|(_, it)| statements.contains(&it.digest));
+        let repeats = repeats.map(|it| it.0).chain(tenant.spanning.repeats.clone()).collect();
+        self.set_repeats(name, repeats);
+    }
+
     /// The batch is about to get a job, whose statement was proved before or was not.
     pub(in crate::ledger) fn note_repeat(&mut self, name: &str, batch: u64, was_proved: bool) {
         let mut repeats = self.tenant(name).spanning.repeats.clone();
