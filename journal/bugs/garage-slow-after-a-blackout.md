@@ -29,6 +29,6 @@ One more start was stopped unjudged, since it had the wrong build.
 
 **Tests.** `a_pass_leaves_errors_for_just_the_missing_blocks` in the patch's `laws`, and the lab's `stores` tests of catching up. None asserts a time.
 
-**Left.** Copying takes as long as there is data to copy. On that starved machine, single nodes took 23 and 30 s to return under load. A blackout that also costs a disk can therefore still outlast the check's 15 s, and be reported under P89.
+**Left.** Copying takes as long as there is data to copy. On that starved machine, single nodes took 23 and 30 s to return under load. A blackout that also costs a disk can therefore still outlast the check's 15 s, and be reported under P89. `after_a_blackout_the_bucket_serves_while_its_nodes_fetch_what_they_missed` is expected to fail. It holds each node at its fetch of blocks, and finds that no quorum serves.
 
 **Tried.** We let a node serve once it had the tables, and fetch its blocks afterwards. By the table above that saves 1 to 6 s. `every_machine_can_be_replaced_in_turn_under_load` then lost an acknowledged blob, and two more tests of catching up failed. An open port is the operator's sign to replace the next machine, so it must mean that the node has every block.

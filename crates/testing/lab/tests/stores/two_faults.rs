@@ -1,6 +1,8 @@
 //! Two members of three are away, or have lost their past.
 
 use std::fs;
+use std::net::TcpStream;
+use std::os::unix::fs::PermissionsExt;
 
 use shardproof_lab::stores::{Member, Stores};
 use shardproof_store::Error;
@@ -19,15 +21,23 @@ async fn put_behind_the_first(stores: &Stores) {
     stores.garage[0].resume(None).unwrap();
 }
 
-/// As when the disks are not mounted yet.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn two_empty_nodes_deny_no_blob_and_serve_once_a_disk_is_back() {
+    two_start_before_their_disks_are_mounted(Member::restart).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn nor_do_two_empty_nodes_that_are_resumed() {
+    two_start_before_their_disks_are_mounted(|node| node.resume(None)).await;
+}
+
+async fn two_start_before_their_disks_are_mounted(start: fn(&Member) -> anyhow::Result<()>) {
     let (_dir, stores) = cluster().await;
     put_behind_the_first(&stores).await;
     let (holders, aside) = (&stores.garage[1..], |it: &Member| it.disk().with_extension("aside"));
     for node in holders {
         fs::rename(node.disk(), aside(node)).unwrap();
-        node.restart().unwrap();
+        start(node).unwrap();
     }
     let has_decided = |node| has_said(node, "is empty too") || has_said(node, "caught up");
     eventually("both decide", async || holders.iter().all(has_decided)).await;
@@ -101,4 +111,31 @@ async fn a_sound_member_that_restarts_while_another_is_gone_serves_by_itself() {
     let keeps_waiting = || log().matches("waiting for both other members").count() > 3;
     eventually("an outcome", async || keeps_waiting() || metadata.leader().await.is_ok()).await;
     assert!(metadata.leader().await.is_ok(), "known issue: it waits for the third or the operator");
+}
+
+/// Stands before Garage on a node's PATH, so that its fetch of missing blocks never ends.
+const ENDLESS_FETCH: &str = r#"#!/bin/sh
+case $* in *'set fetch-missing true') touch "$0.fetching"; exit 1 ;; esac
+PATH=${PATH#*:} exec shardproof-garage "$@"
+"#;
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known issue")]
+async fn after_a_blackout_the_bucket_serves_while_its_nodes_fetch_what_they_missed() {
+    let (_dir, mut stores) = cluster().await;
+    put_behind_the_first(&stores).await;
+    stores.garage.iter().for_each(Member::kill);
+    let program = |node: &Member| node.disk().with_extension("bin").join("shardproof-garage");
+    for node in &mut stores.garage {
+        let file = program(node);
+        fs::create_dir(file.parent().unwrap()).unwrap();
+        fs::write(&file, ENDLESS_FETCH).unwrap();
+        fs::set_permissions(&file, fs::Permissions::from_mode(0o755)).unwrap();
+        node.use_programs_in(file.parent().unwrap());
+        node.restart().unwrap();
+    }
+    let has_the_tables = |node| program(node).with_extension("fetching").exists();
+    eventually("each has the tables", async || stores.garage.iter().all(has_the_tables)).await;
+    let serving = stores.garage.iter().filter(|node| TcpStream::connect(node.address()).is_ok());
+    assert!(serving.count() >= 2, "known issue: no quorum serves until its blocks are fetched");
 }
