@@ -135,3 +135,22 @@ async fn tls_proxy(tls: &EtcdTls, node: &str) -> String {
     });
     url
 }
+
+#[tokio::test]
+async fn a_damaged_authority_of_the_bucket_is_named() {
+    let dir = tempfile::tempdir().unwrap();
+    let (file, urls) = (dir.path().join("authority.pem"), vec!["https://127.0.0.1:1".to_string()]);
+    let config = StoreConfig {
+        etcd: urls.clone(),
+        s3: urls,
+        s3_ca: Some(file.clone()),
+        s3_access_key: Some("name".into()),
+        s3_secret_key: Some(Secret("secret".into())),
+        ..StoreConfig::embedded(dir.path())
+    };
+    for rest in ["AAAA\n", "AAAA\n-----END CERTIFICATE-----\n"] {
+        std::fs::write(&file, format!("-----BEGIN CERTIFICATE-----\n{rest}")).unwrap();
+        let error = config.open().await.err().unwrap().to_string();
+        assert!(error.contains("authority.pem") && !error.contains("builder error"), "{error}");
+    }
+}
