@@ -24,7 +24,7 @@ A program acts only on its inputs. So if it serves unattended in the right colum
 | option | what it comes to |
 |---|---|
 | Wait for every known coordinator without limit | One dead machine then keeps a restarted cluster down. A majority does not help, since the one that remembers may be the third. We wait 15 s. |
-| An anchor outside both stores, such as a file in the user's home | One more observer. `--seen-marks` on another disk is that already. On real processes it let the service restart after a kill, and refused a folder that was put back. When its file was put back too, as by a snapshot of the machine, the old stores served. It is no default, since only the operator knows which disk is another. |
+| An anchor outside both stores, such as a file in the user's home | One more observer. `--seen-marks` on another disk is that already. On real processes it let the service restart after a kill, and refused a folder that was put back. When its file was put back too, as by a snapshot of the machine, the old stores served. It is no default, since only the operator knows which disk is another. A default in the home would also refuse a new service whose operator had deleted the old folder to start afresh. |
 | Lead only if some coordinator remembers the deployment | It catches old stores beside empty disks, and no snapshot. A lone coordinator on etcd that lost its disk would never come back by itself. |
 | Have a standby save each mark before it is shown | A standby that is killed now misses up to a second. But every answer would wait for a second machine's disk, and must go on without it when it is down. |
 | Know a single coordinator's folder by its inode | It catches a copy that is put back, and no snapshot. It also refuses every honest move to another disk. |

@@ -17,7 +17,7 @@
 
 A write is on two disks, since any one member may be down. If both go back, no copy is left.
 
-A machine that is rolled back with its memory has the very state of one that was paused at that moment, and a paused member must count again. A watchdog on the clock would act only after the member could vote, and would restart paused ones too. Only the hypervisor knows more. We did not try its generation ID, having no VMs.
+A machine that is rolled back with its memory has the very state of one that was paused at that moment, and a paused member must count again. A watchdog on the clock would act only after the member could vote, and would restart paused ones too. Only the hypervisor knows more. We did not try its generation ID, having no VMs. A script that watched it would be as late as the watchdog. etcd and Garage would each have to read it before every answer.
 
 Such a loss in one store is noticed by the other, through the marks. A loss in both needs [an observer](../what-no-store-can-tell.md).
 

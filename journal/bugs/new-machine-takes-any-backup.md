@@ -31,6 +31,8 @@ Our first try took a backup that names no key for one of another key. An indepen
 | It brings its own `receipts.key`, as a single coordinator's does by default. | The same, and a client that shows a made-up token. The lost key's tokens cannot be checked. |
 | It has the same key, or is of an earlier version and names none. | The right backup, after a founding by mistake. |
 
+An earlier version's backup names no key, but its receipts name a signer. We did not build a check on that. The record of terms holds a hash of the key of tokens, which follows from the secret key and not from its address. So the check needs a new field, or a leader that reads a receipt before its first mark. The latest receipt may also be older than a change of key, and the check could then stop the right backup, as our first try did.
+
 `another_services_backup_is_refused_though_it_brings_its_own_receipt_key` is expected to fail.
 
 **Tests.** `a_client_stops_another_services_backup_that_a_new_machine_has_restored` and `a_coordinator_refuses_the_backup_of_a_service_that_had_another_receipt_key`.

@@ -8,6 +8,11 @@
 
 We ran the second history with B voting at once, and the write was lost. That is the test of [a rolled-back memory](garage-counts-an-empty-disk.md#what-is-left).
 
-A note in memory could vouch for the disk when only the process has died. It would not outlast a reboot, and whatever kills the member may kill the note's writer. We did not build it.
+A note in memory could vouch for the disk when only the process has died. It would not outlast a reboot. We did not build it, since neither form is both safe and small:
+
+| the note | why not |
+|---|---|
+| The script writes it at the start, or each second | A snapshot taken after the latest note matches it. A volume that is put back without a reboot would then vote, and lose a write that is safe today. |
+| It is written before each acknowledgement | That is safe, but only the server can do it. We run etcd unchanged. |
 
 **Test.** `a_sound_member_that_restarts_while_another_is_gone_serves_by_itself` is expected to fail.

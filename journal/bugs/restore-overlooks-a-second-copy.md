@@ -8,6 +8,8 @@
 
 **Fix.** The store says which keys it can read, and under which names it stores a key. The restore checks and mends each.
 
+It checks a pack's slices, and not the header before each. So it leaves a copy whose first byte has changed. A job loses nothing by that, since its manifest has each slice's place and digest.
+
 **Cost.** A restore reads a single coordinator's packs twice.
 
 **Tests.** `a_restore_mends_either_copy_of_a_pack_from_the_other` and `nor_does_a_restore_call_such_a_shard_lost`.
