@@ -48,3 +48,20 @@ Two tests of the model failed there, after changes to the scheduler had moved th
 |---|---|
 | `churn_does_not_make_the_store_the_bottleneck` | The scheduler named two laggards that the messages did not bear out. The model enlarges a run's keys, but not those that are ordered ahead, so such a download had next to no time. A request's own sizes now set its time. The model's budget for keys still counts prefetches too low. |
 | `neither_a_backlog_in_one_cell_nor_a_crowd_in_another_starves_a_cell` | One job took 30.5 s, of 30. We did not trace it. The test passes since seeds with several cells run the rule for making way, which only moved the draws again. So its margin is thin. |
+
+## On 69b2e75c
+
+**The slow job beside a backlog and a crowd.** We ran that test's `simulate-lending --workers 48 --chunks 8 --phase-s 25 --load 0.5 --trouble hog,crowd` with seeds 0 to 11. The slowest job took 16.9 to 33.5 s, and only seed 8 was over 30. We did not replay fc90846f.
+
+| seed | the crowded cell's slowest job | with no crowd | the second hot cell's | with no crowd |
+|---:|---:|---:|---:|---:|
+| 0 | 21.4 s | 15.3 s | 21.2 s | 20.9 s |
+| 8 | 17.5 s | 16.3 s | 33.5 s | 27.4 s |
+| 11 | 26.5 s | 19.1 s | 17.6 s | 25.6 s |
+
+In seed 11 the crowded cell asked for nothing for over eight seconds, and lent all but two of its honest workers. Three jobs then came within four seconds. Those two machines were the only honest ones asked for 16 s.
+The failure on fc90846f looks alike: that cell had two to four honest workers from its fifth second on. By our reading, a cell asks only for the cores that clear its queue in 30 s (`CLEARING_S`), and the backlog takes the rest. That is also the test's limit, so the design leaves it no margin. We changed nothing.
+
+**Seed 842027159** fails the backstop's check just after a conviction: a request of seven allowances has no copy for over 60 ms, beside an idle stranger.
+We suspect that stretched allowances had just ended. A run learns that only at its next visit, which can be over 64 ms away. The seed itself was not instrumented.
+A fix to try is for `schedule` to wake a run by `slot.allowance / run.stretch`.
