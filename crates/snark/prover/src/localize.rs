@@ -11,7 +11,7 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use shardproof_verifier::{Argument, Fr, Wiring, address_shift, column_weights, dot, eq, origin};
 
-use crate::commitment::{Claim, false_claims};
+use crate::commitment::{Claim, Stage, false_claims};
 use crate::grid::{Grid, Shape};
 use crate::multilinear::{bind, eq_at};
 use crate::{Answer, Array, Chunk, CutKey, History, Query};
@@ -76,14 +76,17 @@ pub fn misfits(key: &CutKey, array: Array, history: &History) -> Vec<u32> {
     (0..array.chunks()).into_par_iter().filter(is_misfit).collect()
 }
 
-/// The first check that each of these chunks fails. Each comes with its answer to every query of one attempt.
+/// The first check that each of these chunks fails. Each comes with its answers in one attempt,
+/// and fails if that attempt is not whole.
 pub fn check_chunks(
     key: &CutKey,
     array: Array,
     chunks: &[(u32, Vec<(&Query, &Answer)>)],
 ) -> Vec<Option<Check>> {
-    let claims: Vec<_> =
+    let mut claims: Vec<_> =
         chunks.par_iter().filter_map(|(chunk, own)| claim(key, array, *chunk, own)).collect();
+    // A fold is only half of an opening.
+    claims.retain(|claim| !matches!(claim.shares[..], [(Stage::Fold, _)]));
     let mut opened: BTreeSet<_> = claims.iter().map(|claim| claim.chunk).collect();
     for chunk in false_claims(&key.combining.clone().for_array(array), &claims) {
         opened.remove(&chunk);
@@ -100,7 +103,7 @@ pub(crate) fn split_opening<'a, 'b>(history: &'b Own<'a>) -> (&'b Own<'a>, &'b O
     history.split_at(history.partition_point(|(query, _)| !matches!(query, Query::Open { .. })))
 }
 
-/// `None` unless `history` is that of a whole attempt.
+/// `None` unless `history` reaches the opening.
 fn claim<'a>(key: &CutKey, array: Array, chunk: u32, history: &Own<'a>) -> Option<Claim<'a>> {
     let (
         [(_, Answer::Wires(wires)), .., (Query::Table { r: bound, .. }, Answer::Table(rows))],

@@ -149,3 +149,15 @@ fn a_lie_in_the_lanes_cannot_hide_in_the_sum_of_a_helper() {
     let own = history.iter().map(|(query, _)| query).zip(&own).collect();
     assert_eq!(check_chunks(&cut.key, cut.array(), &[(4, own)]), [Some(Check::SumCheck)]);
 }
+
+/// A run can end at any barrier, even between the two of its opening.
+#[test]
+fn only_a_whole_attempt_passes_the_checks() {
+    let cut = stack(4, [1, 1], 5);
+    let (_, history) = cut.attempt(Schedule(vec![1]), |_, _, _| ());
+    for passed in 0..=history.len() {
+        let own = history[..passed].iter().map(|(query, answers)| (query, &answers[4])).collect();
+        let failed = (passed < history.len()).then_some(Check::Opening);
+        assert_eq!(check_chunks(&cut.key, cut.array(), &[(4, own)]), [failed]);
+    }
+}
