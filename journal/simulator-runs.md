@@ -65,3 +65,13 @@ The failure on fc90846f looks alike: that cell had two to four honest workers fr
 **Seed 842027159** fails the backstop's check just after a conviction: a request of seven allowances has no copy for over 60 ms, beside an idle stranger.
 We suspect that stretched allowances had just ended. A run learns that only at its next visit, which can be over 64 ms away. The seed itself was not instrumented.
 A fix to try is for `schedule` to wake a run by `slot.allowance / run.stretch`.
+
+## 51,200 on 69b2e75c
+
+From 842000400 on: 12,800 each for PST, powers of tau, `--stacked` and `--cells 3`, half of them with disasters. Sixteen failed, none by a wrong proof, verdict or receipt.
+
+| seeds | what happened |
+|---|---|
+| 842002264 and 842021209 with `--stacked`, 842034914 with `--scheme powers` | [An audit panicked](bugs/half-an-opening-stops-an-audit.md). All three pass with the fix. |
+| twelve with `--stacked` | [They were late](bugs/stacked-job-waits-for-slow-workers.md). |
+| 842027159 | The check of the bound on waiting failed. |
