@@ -21,6 +21,7 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [Storage had no bound while a backup ran](backup-pauses-all-collection.md)
 - [A backup's file of records could be cut short in silence](backup-records-cut-short.md)
 - [A backup won the election from a standby](backup-takes-the-lead.md)
+- [A damaged `--s3-ca` gave only "builder error"](bad-authority-is-a-builder-error.md)
 - [One copy that gave errors held back the sound one](bad-copy-holds-the-sound-one.md)
 - [A ban was shown before a mark held its verdict](ban-shown-before-its-mark.md)
 - [One banned worker blocked every login](banned-worker-blocks-logins.md)
@@ -161,6 +162,7 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [Giving up a page of verdicts ended its bans](given-up-page-ends-bans.md)
 - [A receipt that a restore gave up ended the feed for good](given-up-receipt-stops-the-feed.md)
 - [A granted URL could overwrite the pack of an acknowledged job](granted-url-overwrites-a-pack.md)
+- [Half an opening stopped an audit](half-an-opening-stops-an-audit.md)
 - [The halo2 import lost a library's constraints in silence](halo2-drops-constraints.md)
 - [One header at a granted URL stopped every tenant](header-at-a-granted-url.md)
 - [A restore deleted a later metadata store that had lost one record](headless-store-is-dropped.md)
@@ -306,6 +308,7 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [A coordinator that had seen a rehearsal stopped production](rehearsal-stops-production.md)
 - [The relay called a batch accepted that was not on the chain](relay-accepts-another-statement.md)
 - [The relay paid for failing transactions without end](relay-burns-gas.md)
+- [The relay called a span a batch](relay-calls-a-span-a-batch.md)
 - [The relay missed a reorganization that swapped a batch](relay-misses-a-swap.md)
 - [After a stall the relay offered more than its account had, for good](relay-outbids-its-balance.md)
 - [The relay posted behind another poster's batch](relay-posts-behind-another-batch.md)
@@ -340,6 +343,7 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [A cell that was restored at a new address stayed down](restored-cell-stays-down.md)
 - [A restored span could prove a batch that had since been replaced or skipped](restored-span-proves-a-replaced-batch.md)
 - [Enough lying keys made a job rest until its deadline](rests-grow-with-the-liars.md)
+- [`resume` let two empty Garage nodes serve](resume-counts-an-empty-disk.md)
 - [`receipts --resume` skipped receipts behind stand-ins](resume-skips-receipts.md)
 - [A later leader registered a retired circuit again](retired-circuit-comes-back.md)
 - [`token revoke` said "revoked", and the token worked on](revoked-token-lives-on.md)
@@ -373,6 +377,7 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [Spans left batches out, and `span` exited with 0](spans-leave-batches-out.md)
 - [After `--off` during a span, or a failed span, no span followed](spans-stop-after-off.md)
 - [A spool that was cut short killed the leader](spool-cut-short-kills-the-leader.md)
+- [A stacked job waits long for slow workers](stacked-job-waits-for-slow-workers.md)
 - [Answers about uploads were stale](stale-answers-about-uploads.md)
 - [A dead coordinator's last bid won it a cell again](stale-bid-wins-a-cell.md)
 - [A stale try of a plain upload ended the sound one with `conflict`](stale-call-ends-a-sound-one.md)
