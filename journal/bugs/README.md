@@ -367,6 +367,7 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [A slow worker kept a run's roll shut](slow-worker-keeps-the-roll-shut.md)
 - [A slow write was sent twice, and brought a deleted blob back](slow-write-sent-twice.md)
 - [Small calls made the leader read without bound](small-calls-read-without-bound.md)
+- [The soak test says that two counts grow](soak-sees-two-counts-grow.md)
 - [The soak at 2^18 gates has never passed](soak-takes-load-for-leaks.md)
 - [`span` exited if a batch was replaced during its call](span-exits-on-a-replaced-batch.md)
 - [A span stacked the bad witness of a twin](span-stacks-a-twins-witness.md)
