@@ -10,7 +10,7 @@
 **Fix.** Each of those tests writes a line that starts with `SKIPPED:`, past the harness. The worker asks for the feature.
 `scripts/test` now installs `systemd-analyze` and builds the earlier commit, so those two always run there.
 
-Three can still be skipped, and say so: root's mistakes for another user, a kernel that the processor lacks, and `the_hermez_ceremony_is_named`.
-That one needs a real file of the ceremony, which cannot be made without its secret, and we know of no package that has one. It passed when given the file by hand.
+`the_hermez_ceremony_is_named` needs a real file of the ceremony. [The smallest](../../tests/ceremony/README.md) has 378 kB and is now in the repository, so that test always runs.
+A test is still skipped, and says so, if the machine lacks what it needs: root, a kernel's instructions, ACLs or network namespaces.
 
 **Test.** `scripts/test` checks the worker's crate by itself.

@@ -10,6 +10,10 @@ use serde_json::Value;
 use crate::common::Folder;
 
 const SNARKJS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../node_modules/.bin/snarkjs");
+const HERMEZ: &str = concat!(
+    env!("CARGO_MANIFEST_DIR"),
+    "/../../../tests/ceremony/powersOfTau28_hez_final_08.ptau"
+);
 const POWER: usize = 8;
 /// After the preamble, the header section, and the start of the next.
 const G1_POWERS: usize = 12 + 12 + 44 + 12;
@@ -88,15 +92,11 @@ fn a_flawless_file_of_an_unknown_ceremony_needs_a_flag_and_is_never_named() {
     }
 }
 
-/// A public file is too large to keep here, so `HERMEZ_PTAU` names one.
 #[test]
 fn the_hermez_ceremony_is_named() {
-    let Ok(file) = std::env::var("HERMEZ_PTAU") else {
-        // Not `eprintln`, which the harness hides for a test that passes.
-        let skipped = b"SKIPPED: the_hermez_ceremony_is_named needs HERMEZ_PTAU\n";
-        return std::io::Write::write_all(&mut std::io::stderr(), skipped).unwrap();
-    };
-    for report in reports(&Folder::new(), &file) {
+    let folder = Folder::new();
+    fs::copy(HERMEZ, folder.path("hermez.ptau")).unwrap();
+    for report in reports(&folder, "hermez.ptau") {
         assert_eq!(report["ceremony"], "Hermez");
     }
 }
