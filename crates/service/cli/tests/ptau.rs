@@ -10,10 +10,8 @@ use serde_json::Value;
 use crate::common::Folder;
 
 const SNARKJS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../node_modules/.bin/snarkjs");
-const HERMEZ: &str = concat!(
-    env!("CARGO_MANIFEST_DIR"),
-    "/../../../tests/ceremony/powersOfTau28_hez_final_08.ptau"
-);
+const HERMEZ: &str =
+    concat!(env!("CARGO_MANIFEST_DIR"), "/../../../tests/ceremony/powersOfTau28_hez_final_08.ptau");
 const POWER: usize = 8;
 /// After the preamble, the header section, and the start of the next.
 const G1_POWERS: usize = 12 + 12 + 44 + 12;
