@@ -181,8 +181,11 @@ async fn status(
     let (state, paid) = (contract.worker(worker).await?, contract.paid(worker).await?);
     let market = market.as_ref().map(Counter::new).transpose()?;
     let posted = owner::posted(contract, market.as_ref(), worker).await?;
+    let warn = |error: &anyhow::Error| {
+        tracing::warn!("only the pay that the contract knows is shown: {error:#}")
+    };
     let earned = match market {
-        Some(market) => Some(market.pay(worker).await?.earned),
+        Some(market) => market.pay(worker).await.inspect_err(warn).ok().map(|it| it.earned),
         None => None,
     };
     let (standing, objections) = (state.standing(), state.objections.count_ones());

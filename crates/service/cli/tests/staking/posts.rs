@@ -23,6 +23,8 @@ async fn an_owner_collects_though_the_market_is_gone() {
     let is_posted = async || Ok(counter.pay(member.address).await?.posted == earned);
     until("it is posted", is_posted).await.unwrap();
     stage.market.kill();
+    let status = stage.run("stake status --dir worker", &member.owner).await.unwrap();
+    assert_eq!((&status["earned"], &status["due"]), (&json!(null), &json!(earned.to_string())));
     let said = stage.run("stake collect --dir worker", &member.owner).await.unwrap();
     assert_eq!(said, json!({ "collected": earned.to_string() }));
 }
