@@ -1,6 +1,6 @@
 # `stake status` failed while the market was down
 
-**Found by.** An independent test of pay.
+**Found by.** A reading of the code.
 
 **How it showed.** With `--market-url` or `SHARDPROOF_MARKET_URL` set and the market down, the command exited with 2. The owner saw neither the standing nor the pay, though the contract knows both.
 
