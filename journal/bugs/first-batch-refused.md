@@ -34,4 +34,4 @@ A *skip* of the first unpublished batch still got `queue_full`.
 
 **Fix.** The call now waits for the archive, so a lag costs only time. If the archive takes nothing of that tenant's for five seconds, the answer is `unavailable`, as for any other call that needs a failing bucket. That is still a refusal, and clients repeat it as they did the other.
 
-**Test.** `a_skip_of_the_first_unpublished_batch_waits_for_an_archive_that_lags`.
+**Test.** `a_skip_of_the_first_unpublished_batch_waits_for_an_archive_that_lags`. `the_first_unpublished_batch_can_be_skipped_though_the_archive_takes_nothing` is expected to fail.

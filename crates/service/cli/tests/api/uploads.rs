@@ -201,9 +201,10 @@ async fn a_skip_or_a_retry_can_be_repeated_once_its_batch_is_archived() {
     assert_eq!(code(service.alice.retry(0).await), ErrorCode::Conflict);
 }
 
-#[tokio::test]
-async fn a_skip_of_the_first_unpublished_batch_waits_for_an_archive_that_lags() {
-    const HELD: u64 = 1 + 1024 + 64;
+const HELD: u64 = 1 + 1024 + 64;
+
+/// The first [`HELD`] batches are skipped, and a file keeps them out of the archive.
+async fn at_the_archives_limit() -> (Service, std::path::PathBuf) {
     let service = Service::start(Shape { workers: 0, flags: "--recent-batches 1", ..SMALL }).await;
     let in_the_way = service.blob("archive/job");
     std::fs::create_dir_all(service.blob("archive"))
@@ -214,6 +215,21 @@ async fn a_skip_of_the_first_unpublished_batch_waits_for_an_archive_that_lags() 
             .await
             .unwrap();
     }
+    (service, in_the_way)
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn the_first_unpublished_batch_can_be_skipped_though_the_archive_takes_nothing() {
+    let (service, _) = at_the_archives_limit().await;
+    let skip = service.call("alice", &format!("POST /v1/batches/{HELD}/skip"), "").await;
+    assert_ne!(skip.status, 503, "known issue: the skip is refused");
+    skip.ok();
+}
+
+#[tokio::test]
+async fn a_skip_of_the_first_unpublished_batch_waits_for_an_archive_that_lags() {
+    let (service, in_the_way) = at_the_archives_limit().await;
     let skip =
         async |batch| service.call("alice", &format!("POST /v1/batches/{batch}/skip"), "").await;
     assert_eq!(skip(HELD + 1).await.refusal(), "429 queue_full");
