@@ -148,13 +148,14 @@ impl Leader {
         let each = public.len() / usize::from(span.witnesses);
         let (mut fit, mut left, mut rest) = (Fit::default(), span.witnesses, public);
         while left > 0 {
-            let job = match self.look_up(tenant, first + fit.batches.len() as u64).await? {
+            let batch = first + fit.batches.len() as u64;
+            let job = match self.look_up(tenant, batch).await? {
                 Found::Job(job) => job.0,
                 Found::Missing => return Ok(Fit { is_short: true, ..fit }),
-                // Nothing tells how many witnesses it had, so no later batch is taken for covered.
                 Found::GivenUp => {
                     fit.differs |= fit.batches.is_empty();
-                    fit.batches.push(Digest::default());
+                    let span = Statement { witnesses: left, ..span };
+                    fit.batches.extend(self.fit_from_a_loss(tenant, batch, span, rest).await?);
                     break;
                 }
             };
@@ -167,5 +168,37 @@ impl Leader {
             left -= count;
         }
         Ok(fit)
+    }
+
+    /// Batch `first` was given up, and nothing tells how many witnesses it had. So later batches
+    /// are taken for covered only if they have just the last of the span's.
+    async fn fit_from_a_loss(
+        &self,
+        tenant: &str,
+        first: u64,
+        span: Statement,
+        public: &[Fr],
+    ) -> Result<Vec<Digest>> {
+        let gone = given_up(&self.shop.blobs).await.map_err(unavailable)?;
+        let is_gone = |it: &u64| gone.contains(&format!("archive/{}", key::job(tenant, *it)));
+        let lost = 1 + (first + 1..).take_while(is_gone).count();
+        let (next, each) = (first + lost as u64, public.len() / usize::from(span.witnesses));
+        if let Found::Job(job) = self.look_up(tenant, next).await?
+            && let Some(own) = statement_of(&job.0)
+        {
+            for witnesses in (own.witnesses..span.witnesses).rev() {
+                let rest = &public[public.len() - each * usize::from(witnesses)..];
+                let inputs = &rest[..each * usize::from(own.witnesses)];
+                if own != Statement::new(span.circuit, own.witnesses, inputs) {
+                    continue;
+                }
+                let end = Statement { witnesses, ..span };
+                let fit = Box::pin(self.fit(tenant, next, end, rest)).await?;
+                if !fit.differs && !fit.is_short {
+                    return Ok([vec![Digest::default(); lost], fit.batches].concat());
+                }
+            }
+        }
+        Ok(vec![Digest::default()])
     }
 }
