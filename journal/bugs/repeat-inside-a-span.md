@@ -22,10 +22,34 @@ At first a backup left those records out. `backup` and `restore` now make them f
 A statement that format 8 spanned and archived has no such record, so its repeat went unnoticed after the upgrade.
 
 **Fix.** Before a leader first shows a tenant its next span, it reads the jobs that an earlier format archived, and keeps the spanned statements in memory. A job's seal names its format. The leader reads 32 jobs at a time, and stops when none of them is old.
-A job with no sound copy is left out, since it must not stop the spans. If all 32 reads fail as in an outage, the spans go on too, and the next call tries again. A repeat of a job that could not be read can thus be missed.
 
 **Not chosen.** Writing the missing records would save later leaders nothing, unless a new record said that all are there. That changes the format.
 
 **Cost.** For each tenant with spans, each leader reads one blob for every batch that was archived before the upgrade, and up to 64 more. That tenant's spans wait meanwhile. We did not time a large archive.
 
-**Test.** `so_is_a_repeat_of_what_format_8_spanned_and_archived`.
+**Test.** `a_repeat_of_what_format_8_spanned_and_archived_is_a_span_by_itself`.
+
+## An old job that cannot be read
+
+**Found by.** Reading the fix above. It left such a job out, so a repeat of it landed inside a span.
+
+**Fix.** Until the job is read, any batch may repeat it. So each is a span by itself, and the leader logs the job's name. Every call tries that one job again.
+A job behind a readable one of format 9 raises no doubt, since its statement has a record. Nor does one that a restore has given up.
+
+| not chosen | why |
+|---|---|
+| Make no span until the job is read | The rollup would stand still, for as long as the damage lasts. |
+| Work the statement out from its span's public inputs | Only the job says which span that is, and how many of its witnesses. |
+
+**Cost.** Meanwhile each batch settles for the gas of a whole proof. Nothing tells the format of a lost job, so a new service pays that too if it cannot read a tenant's very first one.
+
+**Tests.** `so_is_every_batch_while_such_a_job_cannot_be_read` and `or_is_lost_and_not_given_up`, which failed before. `a_lost_job_of_a_later_format_shortens_no_span` holds the other side. A real upgrade from dd873cc with one damaged job showed the bug too, and now gives spans of one batch.
+
+## Still open
+
+A repeat is missed if both copies of its statement's record are gone, and the job is given up or of format 9. A lost bucket does that to the batches that were archived after its backup.
+
+If the job is given up and its span is lost too, nothing is left to compare with. The only safe rule would be spans of one batch for good, which we rejected: one lost record would end a tenant's savings.
+If the job survives, the leader would have to read the whole archive to learn that a record is missing. `restore --from` does read it, and makes the record again.
+
+`a_repeat_is_a_span_by_itself_though_the_archive_has_lost_its_statement_for_good` is expected to fail.

@@ -2,6 +2,7 @@
 
 mod full_bucket;
 mod going_on;
+mod lost_jobs;
 
 use std::fs;
 use std::time::Duration;

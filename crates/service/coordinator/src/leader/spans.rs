@@ -5,7 +5,7 @@ mod unlisted;
 
 use shardproof_protocol::Id;
 use shardproof_protocol::api::{
-    ApiError, ErrorCode, JobState, SpanRange, SpanSettings, Spanning, spans_of,
+    ApiError, ErrorCode, JobState, NextSpan, SpanRange, SpanSettings, Spanning, spans_of,
 };
 use shardproof_store::Sealed;
 
@@ -31,7 +31,9 @@ impl Leader {
 
     async fn show_spanning(&self, tenant: &str) -> Result<Spanning> {
         let unlisted = self.unlisted(tenant).await;
-        let spanning = if unlisted.is_empty() {
+        let any_may_repeat = unlisted.is_none();
+        let unlisted = unlisted.unwrap_or_default();
+        let mut spanning = if unlisted.is_empty() {
             self.read(tenant, |l, t| Ok(l.spanning(t))).await?
         } else {
             let note = move |l: &mut Ledger, t: &str| {
@@ -40,6 +42,9 @@ impl Leader {
             };
             self.change_then(tenant, note, |l, t, ()| Ok(l.spanning(t))).await?
         };
+        if any_may_repeat && let NextSpan::Ready { batches, can_grow } = &mut spanning.next {
+            (batches.last, *can_grow) = (batches.first, false);
+        }
         let (jobs, record) = (
             |name: &str| key::job(name, 0)..=key::job(name, u64::MAX),
             SpanningRecord::key(tenant),

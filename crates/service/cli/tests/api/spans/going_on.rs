@@ -2,11 +2,9 @@
 
 use std::{collections::BTreeSet, fs, path::PathBuf};
 
-use shardproof_coordinator::opening::worth;
-use shardproof_coordinator::records::{encode, key};
+use shardproof_coordinator::records::encode;
 use shardproof_lab::{cluster::Role, damage::make_unreadable};
 use shardproof_protocol::api::{ErrorCode, JobState, SpanMode, SpanRange};
-use shardproof_store::{Archive, Deployment};
 
 use super::SHAPE;
 use crate::service::{Service, Shape, code, eventually};
@@ -26,7 +24,7 @@ impl Service {
         eventually("it has left the records", is_archived).await;
     }
 
-    async fn span_until(&self, batch: u64, flags: &str) {
+    pub(super) async fn span_until(&self, batch: u64, flags: &str) {
         let span = self.span("span", &format!("--until {batch} {flags}"));
         eventually("`span` ends", async || !span.is_running()).await;
     }
@@ -155,33 +153,6 @@ async fn a_batch_that_repeats_a_statement_is_a_span_by_itself() {
     // Its own proof takes the place of the archive's note, and serves the next repeat.
     service.await_archived("alice", 8).await;
     assert_eq!(service.submit(14, 2).await.unwrap().state, JobState::Published);
-}
-
-#[tokio::test]
-async fn so_is_a_repeat_of_what_format_8_spanned_and_archived() {
-    let service = Service::spanning(SHAPE, SpanMode::Only).await;
-    service.submit_each(0..4).await;
-    service.span_until(4, "--only").await;
-    service.await_archived("alice", 2).await;
-    let stopped = service.stop().await;
-    let blob = |folder, batch| service.blob(&format!("{folder}/{}", key::job("alice", batch)));
-    let deployment = Deployment(fs::read(blob("archive", 0)).unwrap()[1..17].try_into().unwrap());
-    let archive = Archive::new(stopped.blobs.clone(), deployment, worth).in_format(8);
-    for record in archive.list("job/alice").await.unwrap() {
-        archive.replace(&record, &archive.get(&record).await.unwrap()).await.unwrap();
-    }
-    for folder in ["archive", "archive/copy"] {
-        fs::remove_dir_all(service.blob(&format!("{folder}/statement/alice"))).unwrap();
-        // A lost job hides no other.
-        fs::write(blob(folder, 0), "damaged").unwrap();
-    }
-    stopped.start().await;
-
-    for (batch, statement) in (4..).zip([4, 1, 5, 6]) {
-        service.submit(batch, statement).await.unwrap();
-    }
-    service.span_until(8, "--only").await;
-    assert_eq!(service.spans_of(&service.alice).await, [&[0, 1, 2, 3][..], &[4], &[1], &[5, 6]]);
 }
 
 /// Makes every blob unreadable of the uploads that `work` adds, also to a leader that has read it.

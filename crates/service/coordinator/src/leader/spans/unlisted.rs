@@ -6,10 +6,13 @@ use std::sync::Arc;
 
 use futures::future::join_all;
 use shardproof_circuit::Digest;
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, OnceCell};
 
 use super::super::Leader;
-use crate::records::{JobRecord, Stage, decode, key};
+use crate::{
+    backup::contents::given_up,
+    records::{JobRecord, Stage, decode, key},
+};
 
 const LISTED_SINCE: u8 = 9;
 const JOBS_AT_ONCE: u64 = 32;
@@ -21,33 +24,60 @@ pub(in crate::leader) struct Unlisted(Mutex<BTreeMap<String, Arc<Mutex<Reading>>
 #[derive(Default)]
 struct Reading {
     next: u64,
-    is_done: bool,
+    /// The archive lists the statements of the batches from here on.
+    end: u64,
+    /// Job `next` could not be read.
+    is_stuck: bool,
     statements: Arc<BTreeSet<Digest>>,
 }
 
 impl Leader {
-    /// There are none while the tenant's spans are off. A job that cannot be read stops no span.
-    pub(super) async fn unlisted(&self, tenant: &str) -> Arc<BTreeSet<Digest>> {
+    /// `None` unless all are known. They are not looked for while the tenant's spans are off.
+    pub(super) async fn unlisted(&self, tenant: &str) -> Option<Arc<BTreeSet<Digest>>> {
         let floor = self.peek_ledger(tenant, |l, t| Ok(l.spans_are_on(t).then(|| l.floor(t))));
-        let Ok(Some(floor)) = floor.await else { return Arc::default() };
-        let reading = self.unlisted.0.lock().await.entry(tenant.into()).or_default().clone();
+        let new = Arc::new(Mutex::new(Reading { end: floor.await.ok()??, ..Reading::default() }));
+        let reading = self.unlisted.0.lock().await.entry(tenant.into()).or_insert(new).clone();
         let mut reading = reading.lock().await;
-        while !reading.is_done && reading.next < floor {
-            let end = floor.min(reading.next + JOBS_AT_ONCE);
-            let records = Vec::from_iter((reading.next..end).map(|batch| key::job(tenant, batch)));
+        let gone = OnceCell::new();
+        while reading.next < reading.end {
+            let count = if reading.is_stuck { 1 } else { JOBS_AT_ONCE };
+            let batches = reading.next..reading.end.min(reading.next + count);
+            let records = Vec::from_iter(batches.map(|batch| key::job(tenant, batch)));
             let jobs = join_all(records.iter().map(|it| self.shop.archive.glance(it))).await;
-            // The bucket is away.
-            if jobs.iter().all(|job| job.as_ref().is_err_and(|error| !error.is_loss())) {
-                break;
-            }
             // Mending gives an old job the new format, so one of those does not show the end.
             let oldest = jobs.iter().flatten().map(|(format, _)| *format).min();
-            (reading.next, reading.is_done) = (end, oldest >= Some(LISTED_SINCE));
-            let jobs = jobs.iter().flatten().filter_map(|(_, job)| decode::<JobRecord>(job).ok());
-            let spanned = jobs.filter(|job| matches!(job.stage, Stage::Spanned(_)));
-            let statements = spanned.filter_map(|job| Some(job.statement?.digest));
-            Arc::make_mut(&mut reading.statements).extend(statements);
+            let are_listed = !reading.is_stuck && oldest >= Some(LISTED_SINCE);
+            for (record, job) in records.iter().zip(jobs) {
+                match job {
+                    // Jobs are archived in order, so what is unreadable after it is listed too.
+                    Ok(_) if are_listed => {
+                        reading.end = reading.next;
+                        break;
+                    }
+                    Ok((_, job)) => Arc::make_mut(&mut reading.statements).extend(spanned(&job)),
+                    Err(error) => {
+                        let gone = gone.get_or_init(|| given_up(&self.shop.blobs)).await;
+                        if !gone.as_ref().is_ok_and(|it| it.contains(&format!("archive/{record}")))
+                        {
+                            if !std::mem::replace(&mut reading.is_stuck, true) {
+                                tracing::warn!(
+                                    tenant,
+                                    "each batch is a span by itself until archive/{record} can be \
+                                     read, or a restore gives it up: {error}"
+                                );
+                            }
+                            return None;
+                        }
+                    }
+                }
+                (reading.next, reading.is_stuck) = (reading.next + 1, false);
+            }
         }
-        reading.statements.clone()
+        Some(reading.statements.clone())
     }
+}
+
+fn spanned(job: &[u8]) -> Option<Digest> {
+    let job = decode::<JobRecord>(job).ok().filter(|job| matches!(job.stage, Stage::Spanned(_)))?;
+    Some(job.statement?.digest)
 }
