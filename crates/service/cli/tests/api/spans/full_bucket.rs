@@ -72,3 +72,16 @@ async fn no_span_is_shown_until_a_mark_holds_it() {
     site.bucket.meddle(|_| None);
     service.await_spans_until(1).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn nor_is_the_record_of_how_far_they_have_come() {
+    let site = OnS3::start(SMALL).await;
+    let service = &site.service;
+    service.get("alice", "/v1/spans").await.ok();
+    let is_mark = |request: &str| request.starts_with("PUT /shardproof/deployment/");
+    site.bucket.meddle(move |request| is_mark(request).then_some(Meddling::Answer(403)));
+    let set = service.call("alice", "PUT /v1/spans", r#"{"mode": "both", "from": 5}"#).await;
+    assert_eq!([set.status, service.get("alice", "/v1/spans").await.status], [503; 2]);
+    site.bucket.meddle(|_| None);
+    service.await_spans_until(5).await;
+}

@@ -1,0 +1,13 @@
+# How far spans had come was shown before a mark held it
+
+**Found by.** An independent review, by reading.
+
+**How it showed.** It was never seen. After the loss of etcd, `next_batch` or `latest` could have gone back.
+
+**Cause.** `GET /v1/spans` waited for [a mark](shown-without-a-mark.md) of the spans' jobs alone. It also shows the spans' record and the tenant's batches.
+
+**Fix.** It waits for all three.
+
+**Cost.** While the bucket takes no mark, the call is refused once any of them has changed.
+
+**Test.** `no_span_is_shown_until_a_mark_holds_it` covers the refusal. It was written after the fix, and has not been run without it.
