@@ -7,7 +7,7 @@ use shardproof_accountable::Id;
 
 use crate::{
     Scheduler, Time,
-    runs::Run,
+    runs::{Run, Slot},
     tuning::{
         BACKSTOP_PERIOD, LONE_PERIOD_FOR_EACH, QUIET_PERIODS, VISIT_PERIOD, VISIT_PERIOD_FOR_EACH,
     },
@@ -52,7 +52,9 @@ impl Scheduler {
         let soon = self.now + self.period(run);
         // Overdue runs are visited together, so that they take turns for the idle workers.
         let next_draw = (self.now + 1).next_multiple_of(BACKSTOP_PERIOD);
-        let draws = run.slots.values().map(|slot| (slot.since + slot.allowance).max(next_draw));
+        // A stretch can end at any time, and only a visit finds that out.
+        let overdue = |slot: &Slot| slot.since + slot.allowance / run.stretch;
+        let draws = run.slots.values().map(|slot| overdue(slot).max(next_draw));
         let mut wake = draws.fold(self.now + QUIET_PERIODS * self.period(run), Time::min);
         for slot in run.slots.values() {
             if wake <= soon {

@@ -299,3 +299,19 @@ fn proven_workers_that_were_all_slow_keep_no_request_from_an_idle_stranger() {
     let wait = rig.sent.iter().find(|it| it.worker == address(99)).unwrap().at - joined;
     assert!(wait < SECOND, "known issue: it was asked after {wait} µs");
 }
+
+/// The slow workers are not late by their own pace, so nothing else wakes the run.
+#[test]
+fn a_request_is_overdue_within_two_draws_of_the_end_of_a_stretch() {
+    for delay in (700..770).step_by(10) {
+        let mut rig = Rig::new(Tuning::default(), 4, 5);
+        (0..4).for_each(|it| rig.join(it, Habit::Answers).slowness = 20);
+        rig.warm_up();
+        rig.submit("north", 0);
+        rig.wait(delay * MILLISECOND);
+        assert!(rig.scheduler.books().overdue.is_empty());
+        rig.join(4, Habit::Answers);
+        rig.wait(40 * MILLISECOND);
+        assert_eq!(rig.scheduler.books().overdue.len(), 4, "after {delay} ms");
+    }
+}
