@@ -257,6 +257,11 @@ impl Computation {
         }
     }
 
+    /// Whether it only [checks](super::Run::check_inputs) that workers can get their inputs.
+    pub fn is_check_of_inputs(&self) -> bool {
+        matches!(self.kind, Kind::Read(_))
+    }
+
     /// Whether the run can do without its result, if the inputs are lost.
     pub fn is_only_for_evidence(&self) -> bool {
         matches!(&self.kind, Kind::Trial(trial) if !trial.purpose.is_awaited())

@@ -77,7 +77,7 @@ pub(super) fn unread(key: Option<KeyName>, error: Error) -> Setback {
     }
 }
 
-async fn read(shop: &Workshop, sources: &Sources) -> Result<Vec<Bytes>, Setback> {
+pub(super) async fn read(shop: &Workshop, sources: &Sources) -> Result<Vec<Bytes>, Setback> {
     let inputs = sources.iter().map(async |(kind, source)| {
         let store = if kind.is_key() { &shop.key_blobs } else { &shop.blobs };
         let read = store.at_most(source.bytes).impatient().get(&source.key, source.digest).await;

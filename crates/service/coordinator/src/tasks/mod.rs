@@ -14,7 +14,7 @@ use shardproof_accountable::{Assignment, Evidence, Outcome, Run, Verdict};
 use shardproof_prover::Plan;
 use shardproof_verifier::parse_public;
 
-use self::inputs::{fetch, make_spares, unread};
+use self::inputs::{fetch, make_spares, read, unread};
 use crate::{
     Workshop, evidence, keys,
     panics::Panic,
@@ -69,7 +69,12 @@ async fn compute(task: &Compute, shop: &Workshop) -> Result<Outcome, Setback> {
         Some(bytes) => Some(shop.memory.take(bytes).await),
         None => None,
     };
-    let (inputs, computation) = (fetch(shop, &task.sources).await?, task.computation.clone());
+    let computation = task.computation.clone();
+    // Workers are never sent to a spare, so it must not hide the loss of what they read.
+    let inputs = match computation.is_check_of_inputs() {
+        true => read(shop, &task.sources).await?,
+        false => fetch(shop, &task.sources).await?,
+    };
     shop.compute_for(computation.cost(), move || computation.run(inputs))
         .await?
         .map_err(Setback::of_mistrial)

@@ -232,3 +232,20 @@ async fn so_they_do_for_junk_that_the_next_leader_must_try() {
     assert_eq!((service.faulty(), service.receipts()), (1, 1));
     assert!(service.has_released_all() && service.keeps_nothing());
 }
+
+/// Workers are never sent to a spare, so with one they would be asked in vain at every barrier.
+#[tokio::test]
+async fn a_job_whose_workers_cannot_get_a_slice_fails_though_the_leader_has_a_spare() {
+    let mut service = Service::start(0).await;
+    service.run(20 * MILLISECOND, truth).await;
+    service.holds = |task| matches!(&task.work, Work::Compute(it) if it.computation.may_convict());
+    service.sign_junk(true);
+    service.run(20 * MILLISECOND, truth).await;
+    service.holds = |_| false;
+    service.damage_slice(0).await;
+    let run = service.core.proving(|it| it.demands()[0].workload.job.run);
+    service.core.proving(|it| it.check_inputs(run, 0));
+    service.run(SECOND, truth).await;
+    assert_eq!(service.faulty(), 1, "the spare still convicts");
+    assert_eq!(service.core.overview().failures, 1);
+}
