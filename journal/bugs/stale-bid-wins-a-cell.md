@@ -10,4 +10,4 @@
 
 **Cost.** A cell that returns so soon is handed over 1.5 s later.
 
-**Test.** That same test, which meets this order only by chance.
+**Test.** `a_bid_from_before_a_handover_does_not_count_when_the_cell_returns` forces the order.

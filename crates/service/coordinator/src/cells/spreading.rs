@@ -127,12 +127,45 @@ async fn take_a_bid(led: &[&Node], known: &mut BTreeMap<u32, Vec<u8>>) {
 
 #[cfg(test)]
 mod tests {
+    use shardproof_protocol::Identity;
+    use shardproof_store::StoreConfig;
+
     use super::*;
+    use crate::{Policy, Workshop};
 
     #[test]
     fn a_restarted_coordinator_comes_after_a_loaded_standby_and_before_an_unfit_one() {
         let restarted = deference(0, false, true);
         assert!(deference(2, false, false) < restarted && restarted < deference(0, true, false));
         assert!(restarted < deference(1, false, true), "a whole restart still spreads the cells");
+    }
+
+    #[tokio::test]
+    async fn a_bid_from_before_a_handover_does_not_count_when_the_cell_returns() {
+        let dir = tempfile::tempdir().unwrap();
+        let (metadata, blobs) = StoreConfig::embedded(dir.path()).open().await.unwrap();
+        let shop = Workshop::new(blobs.clone(), blobs, Identity::from_seed([1; 32]));
+        let (node, mut known) = (Node::new(metadata, shop), BTreeMap::new());
+        let mut wins = async |count: u64| {
+            let (leader, advertise) = (node.elected().await, count.to_string());
+            let bid = Bid { cells: 0, count, workers: 0, advertise };
+            leader.shop.archive.term().unwrap().post(BID, encode(&bid)).await.unwrap();
+            // It counts as two cells, so the bid is fair.
+            take_a_bid(&[&node, &node], &mut known).await;
+            let has_won = node.metadata.notice(HEIR).await.unwrap() == bid.advertise.as_bytes();
+            if has_won {
+                node.deposed(&leader).await;
+            }
+            has_won
+        };
+        let bids = async {
+            assert_eq!([wins(1).await, wins(2).await], [false, true]);
+            assert!(!wins(3).await, "this bid may be older than the handover");
+            assert!(wins(4).await);
+        };
+        tokio::select! {
+            () = node.run("", Policy::default(), std::future::pending()) => unreachable!(),
+            () = bids => {}
+        }
     }
 }
