@@ -63,8 +63,7 @@ In seed 11 the crowded cell asked for nothing for over eight seconds, and lent a
 The failure on fc90846f looks alike: that cell had two to four honest workers from its fifth second on. By our reading, a cell asks only for the cores that clear its queue in 30 s (`CLEARING_S`), and the backlog takes the rest. That is also the test's limit, so the design leaves it no margin. We changed nothing.
 
 **Seed 842027159** fails the backstop's check just after a conviction: a request of seven allowances has no copy for over 60 ms, beside an idle stranger.
-We suspect that stretched allowances had just ended. A run learns that only at its next visit, which can be over 64 ms away. The seed itself was not instrumented.
-A fix to try is for `schedule` to wake a run by `slot.allowance / run.stretch`.
+[Stretched allowances had just ended](bugs/stretch-ends-unseen.md).
 
 ## 51,200 on 69b2e75c
 
@@ -73,5 +72,5 @@ From 842000400 on: 12,800 each for PST, powers of tau, `--stacked` and `--cells 
 | seeds | what happened |
 |---|---|
 | 842002264 and 842021209 with `--stacked`, 842034914 with `--scheme powers` | [An audit panicked](bugs/half-an-opening-stops-an-audit.md). All three pass with the fix. |
-| twelve with `--stacked` | [They were late](bugs/stacked-job-waits-for-slow-workers.md). |
-| 842027159 | The check of the bound on waiting failed. |
+| twelve with `--stacked` | Eleven [were late](bugs/stacked-job-waits-for-slow-workers.md), and 842011940 showed [a fault of the simulator](bugs/simulated-workers-miss-held-slices.md). |
+| 842027159 | [The check of the bound on waiting failed](bugs/stretch-ends-unseen.md). It passes with the fix. |

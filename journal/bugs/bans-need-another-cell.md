@@ -15,6 +15,9 @@
 
 **Not done.** A cell could admit no worker while it cannot read another's bans. Then one cell's outage would stop them all, and a worker that is already there may be the convict. So a verdict that no other cell has read before its store went away bans nobody elsewhere until that store is back. Its worker's answers are checked there like anybody's. `a_cell_learns_a_ban_from_its_own_outage_though_the_other_is_then_away` is expected to fail.
 
+No fix closes that and keeps cells apart. Cut cell 1's stores and leader off from cell 0, and take two histories: cell 1 then convicts a worker, or it does not. Cell 0 reads the same bytes in both, so it treats that worker alike in both, and any worker may be the one.
+So cell 0 admits the convict, or admits nobody, or cell 1 convicts nobody until cell 0 has heard. The last two let one cell's outage stop another. A further copy of the bans, on disks or in the bucket, would pass the test above and leave that cut as it is.
+
 Bans are not kept on the coordinators' disks. After a restore they would mark workers as faulty with no verdict or evidence to show.
 
 **Cost.** One small record for each convict in each other cell, which is never archived. One synced file on each coordinator for each revocation.

@@ -374,6 +374,12 @@ impl Rogue {
             _ => Duration::ZERO,
         });
         let due = now + delays.sum::<Duration>();
+        if due > now + Duration::from_secs(1) {
+            let Request { job, place, .. } = &**request;
+            let (now, due) = (now.as_millis(), due.as_millis());
+            let (tenant, batch, chunk, worker) = (&job.tenant, job.batch, place.chunk, self.me());
+            tracing::debug!(%worker, "at {now} ms, it holds {tenant} {batch}, chunk {chunk}, until {due} ms");
+        }
         let mut replies = vec![reply];
         if plan.has(Behaviour::TwoAnswers)
             && let Some(twin) = two_answers::twin(&self.relation, request, replies[0].answer())
