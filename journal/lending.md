@@ -81,7 +81,7 @@ The queue includes the jobs that are running. Cleared in 10 s, it made even a co
 | 40 s | 11 s and never | 28 | 77 and 87% | 35.9 s |
 | 100 s | 13 and 37 s | 21 | 79 and 87% | 33.3 s |
 
-We chose 30 s, though the gain in use is within the noise. The cold cells' slowest job rose from 14 s to 22. At `--workers 48 --load 0.7 --phase-s 25`, 10 s followed in 5 and 7 s, and 40 s in 7 and 8.
+We chose 30 s, though the gain in use is within the noise, and [later 15 s](bugs/backlog-slows-another-cell.md). The cold cells' slowest job rose from 14 s to 22. At `--workers 48 --load 0.7 --phase-s 25`, 10 s followed in 5 and 7 s, and 40 s in 7 and 8.
 **The second move is still not followed within 15 s,** for which the cell needs 41 workers. At full load the first cell's backlog never clears by itself, so workers could follow sooner only by leaving those older jobs to wait.
 
 ## Chance is not a change

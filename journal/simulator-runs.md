@@ -60,7 +60,7 @@ Two tests of the model failed there, after changes to the scheduler had moved th
 | 11 | 26.5 s | 19.1 s | 17.6 s | 25.6 s |
 
 In seed 11 the crowded cell asked for nothing for over eight seconds, and lent all but two of its honest workers. Three jobs then came within four seconds. Those two machines were the only honest ones asked for 16 s.
-The failure on fc90846f looks alike: that cell had two to four honest workers from its fifth second on. By our reading, a cell asks only for the cores that clear its queue in 30 s (`CLEARING_S`), and the backlog takes the rest. That is also the test's limit, so the design leaves it no margin. We changed nothing.
+The failure on fc90846f looks alike: that cell had two to four honest workers from its fifth second on. By our reading, a cell asks only for the cores that clear its queue in 30 s (`CLEARING_S`), and the backlog takes the rest. That is also the test's limit, so the design left it no margin. [It is now 15 s](bugs/backlog-slows-another-cell.md).
 
 **Seed 842027159** fails the backstop's check just after a conviction: a request of seven allowances has no copy for over 60 ms, beside an idle stranger.
 [Stretched allowances had just ended](bugs/stretch-ends-unseen.md).

@@ -38,6 +38,12 @@ fn neither_a_backlog_in_one_cell_nor_a_crowd_in_another_starves_a_cell() {
 }
 
 #[test]
+fn nor_does_the_backlog_starve_a_cell_whose_own_load_rises_late() {
+    let phases = phases("--load 0.5 --trouble hog,crowd --seed 8");
+    assert!((1..4).all(|cell| slowest(&phases, cell) <= 30.0), "{phases:?}");
+}
+
+#[test]
 fn every_promise_holds_while_workers_are_lent_under_faults_and_some_cannot_move() {
     let phases = phases("--load 0.6 --trouble faults,stayers");
     assert!(phases.iter().all(|phase| phase.moves > 8), "{phases:?}");

@@ -16,7 +16,8 @@ const DEVIATIONS: f64 = 2.0;
 const BACKLOG_S: f64 = 7.0;
 /// Beside its load, a cell asks for the cores that would clear its queue in so many seconds. The
 /// queue includes running jobs, so with fewer, every cell of a full fleet wants more than there is.
-const CLEARING_S: f64 = 30.0;
+/// Beside another cell's backlog it gets no more than it asks for, so its jobs wait about this long.
+const CLEARING_S: f64 = 15.0;
 /// But for at most so many times the cores that it keeps busy. Its queue may be waiting for the store.
 const GROWTH: f64 = 2.5;
 /// A job gains nothing from more cores than would do its work in so many seconds.
@@ -111,6 +112,6 @@ mod tests {
             });
             Vec::from_iter(readings)[30].round()
         });
-        assert_eq!(wanted, [0.0, 10.0, 67.0]);
+        assert_eq!(wanted, [0.0, 10.0, 133.0]);
     }
 }
