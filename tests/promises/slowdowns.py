@@ -38,7 +38,8 @@ def falling_behind(record):
 def collapse(phase):
     def change(record):
         line = first(record, "overload")
-        later = stretch(record, set(line["tenants"]), *line[phase], 4)
+        slowed = line["busy"][-1] if phase == "busy" else line[phase]
+        later = stretch(record, set(line["tenants"]), *slowed, 4)
         for span in (*line["busy"], line["flood"], line["backlog"]):
             span[:] = map(later, span)
 
@@ -50,4 +51,5 @@ SLOWDOWNS = {
     "P88": falling_behind,
     "P89 in the flood": collapse("flood"),
     "P89 under the backlog": collapse("backlog"),
+    "P89 after the backlog": collapse("busy"),
 }
