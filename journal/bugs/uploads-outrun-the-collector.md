@@ -15,8 +15,20 @@ An upload that has ended stores nothing further. A tenant's deletions that take 
 
 **Cost.** One more call to the core for each pack. The count is not recorded, so each change of leader lets a tenant store that much again before the collector has caught up.
 
+## The bound stopped an honest tenant
+
+**Found by** an independent test of clients' records, which made the bucket refuse every delete. A tenant sent one batch at a time, each after the last one's proof. At twice its quota it was refused its first unpublished batch, which is promised beyond all limits.
+
+**Cause.** The count did not tell a proved witness from an abandoned one. We first thought that no fix kept both promises, since a tenant that abandons uploads also sends only first batches. But it gets no proofs.
+
+**Fix.** A witness that workers have proved, alone or in a span, no longer counts against the first unpublished batch. The fleet sets the pace of those, and receipts bill them. A batch that takes another's proof gains nothing.
+
+**Tests.** `one_whose_batches_are_proved_goes_on_…` in the API tests, and `undeleted_witnesses_that_were_spanned_…` in the coordinator's.
+
+**Cost.** While the bucket deletes nothing, proved witnesses gather in it with no bound, one batch of each tenant at a time.
+
 ## Still open
 
-An independent test of clients' records made the bucket refuse every delete. At twice its quota a tenant was then refused its first unpublished batch, which is promised beyond all limits.
-No fix keeps both promises. A tenant that sends one batch at a time sends only first batches, so letting those pass would undo this bound. The refusal is `queue_full`, and ends when deletes work again.
-`the_first_unpublished_batch_is_stored_though_the_bucket_deletes_nothing` is expected to fail.
+A tenant is still refused its first batch while twice its quota of uploads that were never proved waits to be deleted. The refusal is `queue_full`, and ends when deletes work again.
+No fix is possible. Each such upload can be of the first batch, so to store them all is the bug at the top of this page.
+`the_first_unpublished_batch_is_stored_however_many_abandoned_uploads_are_undeleted` is expected to fail.

@@ -139,6 +139,7 @@ impl Ledger {
         self.counts.latency.add(ms);
         self.counts.proofs += 1;
         // Only this job's witness is shown to be true. A twin's may be anything.
+        self.count_as_proved(&tenant, &job);
         let kept = Vec::from_iter(self.keep(&tenant, batch, &job));
         self.end_with_proof(&tenant, batch, job, proved, kept);
         self.share_proof(&tenant, proved);

@@ -10,7 +10,7 @@ use shardproof_protocol::Id;
 use shardproof_protocol::api::{ApiError, ErrorCode, owner_of};
 
 use super::Ledger;
-use crate::time::Time;
+use crate::{records::JobRecord, time::Time};
 
 /// One for what is in use, and one for what waits to be collected.
 const QUOTAS: u64 = 2;
@@ -35,6 +35,8 @@ struct Folder {
     granted: u64,
     /// It counts until then even if it is empty, since a URL may yet fill it.
     granted_until: Time,
+    /// Whether workers have proved its witness, alone or in a span.
+    is_proved: bool,
 }
 
 impl Litter {
@@ -50,27 +52,27 @@ impl Ledger {
     /// Whether no collection would make room for another blob.
     pub(super) fn is_littered_for_good(&self, tenant: &str) -> bool {
         let in_use = self.uploads_in_use();
-        self.is_littered_by(tenant, |id| in_use.contains(id))
+        self.is_littered_by(tenant, |id, _| in_use.contains(id))
     }
 
-    fn is_littered_by(&self, tenant: &str, counts: impl Fn(&Id) -> bool) -> bool {
+    fn is_littered_by(&self, tenant: &str, counts: impl Fn(&Id, &Folder) -> bool) -> bool {
         let mut part = Litter::default();
         let all = self.litter.get(owner_of(tenant)).into_iter().flat_map(|it| &it.folders);
-        for (&id, &folder) in all.filter(|(id, _)| counts(id)) {
+        for (&id, &folder) in all.filter(|(id, folder)| counts(id, folder)) {
             (part.bytes, part.blobs) = (part.bytes + folder.bytes, part.blobs + folder.blobs);
             part.folders.insert(id, folder);
         }
         part.is_beyond(QUOTAS * self.quota(), Folder::default())
     }
 
-    /// The first unpublished batch waits only for the collector, if its upload answers for no slice.
-    /// Few such uploads are open at once.
+    /// Witnesses that were proved never keep the first unpublished batch out, since the fleet sets their
+    /// pace. Nor do those in use, if its upload answers for no slice. Few such uploads are open at once.
     fn may_pass_litter(&self, tenant: &str, upload: Id) -> bool {
         let record = self.uploads.get(&upload).map(|it| &it.record);
-        record.is_some_and(|it| it.is_unseen && it.batch == self.next_batch(tenant)) && {
-            let in_use = self.uploads_in_use();
-            !self.is_littered_by(tenant, |id| !in_use.contains(id))
-        }
+        record.filter(|it| it.batch == self.next_batch(tenant)).is_some_and(|record| {
+            let spared = if record.is_unseen { self.uploads_in_use() } else { [upload].into() };
+            !self.is_littered_by(tenant, |id, folder| !folder.is_proved && !spared.contains(id))
+        })
     }
 
     /// Counts a pack that is about to be stored, or to get a URL that lasts for so long.
@@ -109,9 +111,8 @@ impl Ledger {
         let bytes = bytes.min((largest + granted).saturating_sub(own.bytes));
         (litter.bytes, litter.blobs) = (litter.bytes + bytes, litter.blobs + 1);
         let granted_until = own.granted_until.max(now + url_life);
-        let folder =
-            Folder { bytes: own.bytes + bytes, blobs: own.blobs + 1, granted, granted_until };
-        litter.folders.insert(upload, folder);
+        let (bytes, blobs) = (own.bytes + bytes, own.blobs + 1);
+        litter.folders.insert(upload, Folder { bytes, blobs, granted, granted_until, ..own });
         Ok(())
     }
 
@@ -119,6 +120,15 @@ impl Ledger {
     pub(super) fn count_as_complete(&mut self, tenant: &str, upload: Id) {
         let folder = self.litter.get_mut(tenant).and_then(|it| it.folders.get_mut(&upload));
         folder.into_iter().for_each(|folder| folder.granted_until = 0);
+    }
+
+    pub(super) fn count_as_proved(&mut self, tenant: &str, job: &JobRecord) {
+        let litter = self.litter.get_mut(owner_of(tenant));
+        if let Some(folder) =
+            litter.and_then(|it| it.folders.get_mut(&job.witness.as_ref()?.upload))
+        {
+            folder.is_proved = true;
+        }
     }
 
     /// Forgets the uploads that are neither in use nor `listed` in the store. Says whose the listed ones are.

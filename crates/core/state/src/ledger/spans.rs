@@ -285,6 +285,7 @@ impl Ledger {
             if let Some(mut job) = self.tenants[name].jobs.get(&batch).filter(is_covered).cloned() {
                 // A restore can bring one back as failed, and a run has one result.
                 job.runs += u32::from(has_failed(&job));
+                self.count_as_proved(name, &job);
                 self.end(name, batch, job, Stage::Spanned(span), Vec::new());
             }
         }

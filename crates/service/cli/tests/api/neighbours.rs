@@ -155,6 +155,20 @@ async fn a_tenant_cannot_abandon_uploads_faster_than_they_are_collected() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn one_whose_batches_are_proved_goes_on_though_the_bucket_deletes_nothing() {
+    let site = OnS3::start(Shape { flags: "--storage-quota-mib 1", ..SMALL }).await;
+    site.bucket.meddle(|request| {
+        request.to_lowercase().contains("delete").then_some(Meddling::Answer(503))
+    });
+    for batch in 0..150 {
+        let limit = std::time::Duration::from_secs(60);
+        let sent = tokio::time::timeout(limit, site.service.submit(batch, batch)).await;
+        sent.unwrap_or_else(|_| panic!("batch {batch} is kept out")).unwrap();
+        site.service.proved(batch, batch).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_tenants_calls_read_only_so_much_at_once() {
     // Shorter than the leader's patience, so no read that is counted takes the place of another.
     const WINDOW: Duration = Duration::from_secs(3);

@@ -6,7 +6,7 @@ use shardproof_circuit::{Digest, generate::Kind};
 use shardproof_coordinator::{
     keys::SliceRef,
     ledger::{Event, FinishedUpload, Ledger, Limits, Prior},
-    records::{Calculated, Cause, Lookup, Shelved, Statement, Stored, key},
+    records::{Calculated, Cause, Lookup, Shelved, SpanPlan, Statement, Stored, key},
     spec::RunSpec,
     time::{MILLISECOND, SECOND},
 };
@@ -163,6 +163,24 @@ fn each_witness_of_a_batch_counts_against_the_storage_quota() {
     let public = [0, 1, 2].map(|statement| desk.public(statement)).concat();
     let taken = (1..64).take_while(|&batch| desk.try_open(batch, 3, public.clone()).is_ok());
     assert_eq!(taken.count() as u64, ((1 << 20) - key.max_bytes()) / (3 * key.max_witness_bytes()));
+}
+
+#[test]
+fn undeleted_witnesses_that_were_spanned_keep_out_only_later_batches() {
+    let mut desk = desk();
+    desk.ledger.set_spans(TENANT, SpanSettings { mode: SpanMode::Only, from: None });
+    let upload = desk.open(0, 0);
+    // One more pack than a tenant may have.
+    (0..=1 << 21).for_each(|_| desk.ledger.count_pack(TENANT, upload, 1, 0).unwrap());
+    desk.finish(upload, 0, 1);
+    let statement = Statement::new(CIRCUIT, 1, &desk.public(0));
+    let plan = SpanPlan { span: 0, statement, first: 0, batches: vec![statement.digest] };
+    desk.ledger.span_ended(TENANT, 0, Some(plan));
+    let is_stored = [1, 2].map(|batch| {
+        let upload = desk.open(batch, batch);
+        desk.ledger.count_pack(TENANT, upload, 1, 0).is_ok()
+    });
+    assert_eq!((desk.status(0).state, is_stored), (JobState::Spanned, [true, false]));
 }
 
 #[test]

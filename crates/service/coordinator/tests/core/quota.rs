@@ -331,7 +331,7 @@ fn retiring_frees_a_place_at_once_and_the_room_once_the_shards_are_deleted() {
 
 #[test]
 #[should_panic(expected = "known issue")]
-fn the_first_unpublished_batch_is_stored_though_the_bucket_deletes_nothing() {
+fn the_first_unpublished_batch_is_stored_however_many_abandoned_uploads_are_undeleted() {
     let (cut, limits) = (huge(), Limits { storage_quota_mib: 16 << 10, ..Limits::default() });
     let mut core = core_with(Policy { limits, ..Policy::default() }, &cut);
     for _ in 0..40 {
