@@ -40,6 +40,9 @@ const HELD_BYTES_PER_TENANT: u64 = 128 << 20;
 const RESERVED_BYTES_PER_TENANT: u64 = 4 << 20;
 /// The leader holds the name of each slice of each upload and unproved witness, several times over.
 const SLICES_PER_TENANT: usize = 1 << 20;
+/// A tenant has so many of those whatever the others hold: a full queue of batches of 256 chunks.
+const RESERVED_SLICES: usize = 1 << 14;
+const BYTES_A_SLICE: u64 = 512;
 /// It holds their public inputs too, and so many count as one slice.
 const INPUTS_A_SLICE: usize = 8;
 /// Of those that have no slice that was answered for. Opening one more abandons the stalest.
@@ -61,6 +64,13 @@ pub struct KeySize {
 impl From<Cut<'_>> for KeySize {
     fn from(cut: Cut) -> Self {
         Self { stored: cut.stored_bytes(), held: cut.held_bytes() }
+    }
+}
+
+impl Tenant {
+    /// That of each unpublished job that keeps its witness.
+    fn stored_statements(&self) -> impl Iterator<Item = Statement> {
+        self.unpublished().filter(|(_, job)| job.has_witness()).filter_map(|(_, job)| job.statement)
     }
 }
 
@@ -360,11 +370,10 @@ impl Ledger {
         new: Statement,
         stretched: fn(usize) -> usize,
     ) -> Result<(), ApiError> {
-        let each = |key: &CutKey| key.chunks.len() + key.verifying.public_inputs / INPUTS_A_SLICE;
-        let slices = |Statement { circuit, witnesses, .. }| {
-            self.known(tenant, circuit).map_or(0, |it| each(&it.key)) * usize::from(witnesses)
-        };
-        let slices = self.witnesses(tenant).chain([new]).map(slices).sum::<usize>();
+        let slices = self.witnesses(tenant).chain([new]).map(|it| self.slices(tenant, it));
+        let slices = slices.sum::<usize>();
+        let for_all = (self.limits.machine_bytes / 4 / BYTES_A_SLICE) as usize;
+        let for_all = stretched(for_all.max(3 * SLICES_PER_TENANT));
         let message = match self.uploads_of(tenant).len() {
             open if open >= stretched(UPLOADS_PER_TENANT) => {
                 format!(
@@ -375,17 +384,37 @@ impl Ledger {
                 "a tenant's unproved witnesses may have {SLICES_PER_TENANT} slices, with \
                  {INPUTS_A_SLICE} public inputs for one: finish or skip earlier batches"
             ),
+            _ if slices > RESERVED_SLICES
+                && self.slices_of_all() + self.slices(tenant, new) > for_all =>
+            {
+                format!(
+                    "all tenants' unproved witnesses may have {for_all} slices: finish or skip \
+                     earlier batches, or ask the operator for larger coordinators"
+                )
+            }
             _ => return Ok(()),
         };
         Err(ApiError::new(ErrorCode::QueueFull, message).retry_after(1000))
     }
 
+    /// With its public inputs.
+    fn slices(&self, tenant: &str, Statement { circuit, witnesses, .. }: Statement) -> usize {
+        let each = |key: &CutKey| key.chunks.len() + key.verifying.public_inputs / INPUTS_A_SLICE;
+        self.known(tenant, circuit).map_or(0, |it| each(&it.key)) * usize::from(witnesses)
+    }
+
+    fn slices_of_all(&self) -> usize {
+        let uploads = self.uploads.values().map(|it| (&it.record.tenant, it.record.statement));
+        let jobs = self.tenants.iter().flat_map(|(name, tenant)| {
+            tenant.stored_statements().map(move |statement| (name, statement))
+        });
+        uploads.chain(jobs).map(|(tenant, statement)| self.slices(tenant, statement)).sum()
+    }
+
     /// The statement of each open upload, and of each job that keeps its witness.
     fn witnesses(&self, tenant: &str) -> impl Iterator<Item = Statement> {
-        let jobs = self.tenants.get(tenant).into_iter().flat_map(|tenant| tenant.unpublished());
-        let kept = jobs.filter(|(_, job)| job.has_witness());
         let uploads = self.uploads_of(tenant).into_iter().map(|(_, upload)| upload.statement);
-        uploads.chain(kept.filter_map(|(_, job)| job.statement))
+        uploads.chain(self.tenants.get(tenant).into_iter().flat_map(Tenant::stored_statements))
     }
 
     pub(super) fn stored_bytes(&self, tenant: &str) -> u64 {

@@ -138,4 +138,17 @@ mod tests {
         unread.pop();
         assert!(answer("eve").is_ok());
     }
+
+    #[test]
+    #[should_panic(expected = "known issue")]
+    fn what_all_tenants_calls_may_hold_fits_the_machine() {
+        let allowances = Allowances::new(Slicer::new(1.try_into().unwrap()), 8 << 30);
+        let rooms = (0..100).flat_map(|tenant| {
+            let it = allowances.of(&tenant.to_string());
+            [it.transfers, it.packs, it.storing, it.inputs, it.answers, it.calculator]
+        });
+        let held = rooms.flat_map(|room| std::iter::from_fn(move || room.try_take(1 << 20)));
+        let mib = Vec::from_iter(held).len();
+        assert!(mib < 8 << 10, "known issue: they may hold {mib} MiB");
+    }
 }

@@ -116,7 +116,6 @@ fn so_are_those_of_all_tenants_and_a_small_circuit_still_fits() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn the_slices_that_all_tenants_may_name_fit_the_leaders_memory() {
     let cut = Fixture::generated(Kind::Random, 64, 0, 6);
     let limits = Limits { machine_bytes: 1 << 30, ..Limits::default() };
@@ -131,7 +130,40 @@ fn the_slices_that_all_tenants_may_name_fit_the_leaders_memory() {
         opened += (0..64).flat_map(open).count();
     }
     let bytes = opened * 8192 * size_of::<SliceRef>();
-    assert!(bytes < 1 << 30, "known issue: their names may take {bytes} bytes");
+    assert!(bytes < 1 << 30, "their names may take {bytes} bytes");
+}
+
+#[test]
+fn tenants_who_fill_that_room_leave_another_a_reserve_and_its_first_batch() {
+    let mut cut = Fixture::generated(Kind::Random, 64, 0, 6);
+    let chunks = vec![cut.key.chunks[0].clone(); 8192];
+    cut.key = Arc::new(CutKey { gates: 1 << 19, chunks, ..(*cut.key).clone() });
+    cut.slices = vec![Vec::new(); 8192];
+    let limits = Limits { machine_bytes: 8 << 30, ..Limits::default() };
+    let mut core = core_with(Policy { limits, ..Policy::default() }, &cut);
+    submit(&mut core, &cut, 1);
+    let (statement, prior) = (Statement::new(CIRCUIT, 1, &cut.public), Prior::default());
+    let others = core.ledger(|l| {
+        let mut opened = Vec::new();
+        for other in (0..8).map(|number| format!("t{number}")) {
+            l.add_circuit(&other, CIRCUIT, CIRCUIT, cut.key.clone()).unwrap();
+            let open = |batch| l.open(&other, batch, statement, cut.public.clone(), None, &prior);
+            opened.extend((0..64).flat_map(open).flatten());
+        }
+        opened
+    });
+    // With the job, they take 512 bytes a slice of a quarter of the machine.
+    assert_eq!(others.len(), 511);
+    let reserved = open(&mut core, &cut, 2);
+    let refusal = try_open(&mut core, &cut, 3).unwrap_err();
+    assert!(refusal.code == ErrorCode::QueueFull && refusal.message.contains("all tenants"));
+    let first = open(&mut core, &cut, 0);
+    assert!(
+        core.ledger(|l| [reserved, first].map(|id| l.promise("tenant", id)))
+            == [Ok(true), Ok(true)]
+    );
+    core.ledger(|l| others[..3].iter().for_each(|&id| l.abandon(id)));
+    open(&mut core, &cut, 3);
 }
 
 #[test]
@@ -340,4 +372,23 @@ fn the_first_unpublished_batch_is_stored_however_many_abandoned_uploads_are_unde
         assert!(counted.is_ok(), "known issue: {counted:?}");
         core.ledger(|l| l.abandon(upload));
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_new_leader_counts_the_undeleted_uploads_of_earlier_terms() {
+    let (cut, mut store) = (huge(), Store::default());
+    let mut core = core_with(Policy::default(), &cut);
+    let abandon = |core: &mut Core| {
+        let upload = open(core, &cut, 0);
+        let counted = core.ledger(|l| l.count_pack("tenant", upload, 1 << 30, 0));
+        core.ledger(|l| l.abandon(upload));
+        counted.ok().map(|()| upload)
+    };
+    let undeleted = BTreeSet::from_iter((0..1000).map_while(|_| abandon(&mut core)));
+    assert_eq!(undeleted.len(), 513);
+    store.follow(&mut core);
+    let mut core = store.elect(0, &cut).unwrap();
+    core.ledger(|l| l.collected(&undeleted));
+    assert!(abandon(&mut core).is_none(), "known issue: the tenant may store as much again");
 }
