@@ -19,6 +19,8 @@ use crate::progress::Progress;
 
 const GARAGE_NODES: usize = 3;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// One stall of the bucket opens dozens of connections, which steady use never needs again.
+const LONGEST_IDLE: Duration = Duration::from_secs(15);
 /// A write is handed to its socket in pieces, to see it move.
 const PIECE_BYTES: usize = 64 << 10;
 
@@ -63,6 +65,7 @@ impl Link {
             .default_headers(headers)
             .tls_certs_merge(reqwest::Certificate::from_pem_bundle(authorities)?)
             .connect_timeout(CONNECT_TIMEOUT)
+            .pool_idle_timeout(LONGEST_IDLE)
             .user_agent("shardproof")
             .http1_only();
         client.no_gzip().no_brotli().no_zstd().no_deflate().build().map(Self)
@@ -134,4 +137,27 @@ fn legible(headers: &HeaderMap) -> HeaderMap {
 /// The library repeats nothing, so it needs no kind.
 fn broken(error: reqwest::Error) -> HttpError {
     HttpError::new(HttpErrorKind::Unknown, error.without_url())
+}
+
+#[cfg(test)]
+#[tokio::test]
+async fn a_connection_that_is_no_longer_used_is_closed_within_half_a_minute() {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (url, link) = (format!("http://{}", listener.local_addr().unwrap()), Link::new(&[], 1));
+    let answer = async {
+        let mut socket = listener.accept().await.unwrap().0;
+        socket.read_u8().await.unwrap();
+        socket.write_all(b"HTTP/1.1 204 No Content\r\n\r\n").await.unwrap();
+        socket
+    };
+    let (mut socket, answered) = tokio::join!(answer, link.as_ref().unwrap().0.get(url).send());
+    answered.unwrap().bytes().await.unwrap();
+    tokio::time::pause();
+    tokio::time::sleep(Duration::from_secs(31)).await;
+    tokio::time::resume();
+    let mut rest = Vec::new();
+    let closed = tokio::time::timeout(Duration::from_secs(30), socket.read_to_end(&mut rest));
+    closed.await.expect("it is still open").unwrap();
 }
