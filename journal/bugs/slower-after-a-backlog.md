@@ -1,16 +1,25 @@
 # The rate is lower after a backlog than before it
 
-**Found by** a reading of [the promise runs](../promise-runs.md). It is open.
+**Found by** a reading of [the promise runs](../promise-runs.md). The backlog does not cause it.
 
-**How it shows.** `scripts/check-promises --minutes 1.5 --faults overload` ran three times on 69b2e75c. It had eight cores of a busy machine, which other processes could use too. These are proofs a second.
+**How it showed.** `scripts/check-promises --minutes 1.5 --faults overload` keeps 48 batches in flight before its flood, and again afterwards. In three runs on 69b2e75c the rate went from 44 proofs a second to 32, from 35 to 34, and from 39 to 37.
 
-| seed | busy, before | flood | backlog | busy, after | median submit, before and after | median status, before and after |
-|---|---|---|---|---|---|---|
-| 470001 | 44.3 | 44.6 | 59.6 | 32.0 | 0.24 s, 0.44 s | 33 ms, 51 ms |
-| 470002 | 35.4 | 39.5 | 52.0 | 34.4 | 0.27 s, 0.44 s | 36 ms, 48 ms |
-| 470003 | 39.1 | 44.8 | 66.4 | 36.9 | 0.27 s, 0.39 s | 42 ms, 37 ms |
+**Cause.** The first phase has new tenants, whose batches cost less. A tenant with no archive is not searched for an earlier proof, and its newest batches are not archived yet.
+Garage's log shows it. In one run the leader made 0.7 searches of the archive for each submission in the first phase, and 1.9 in the last. A search is about 14 requests, and the bucket is the largest user of CPU in this scene.
 
-**Cause.** It is not known. The fleet has not lost capacity, since the rate is highest just before the last phase. A busy phase keeps 48 batches in flight, so slower calls lower its rate, and submissions were slower in every run.
-The collector may still be deleting the backlog's folders, the leader holds more records, and so does the check's own process. We have not told these apart, and have tried no fix.
+We then added a busy phase before the flood, once every tenant had an archive. We also ran the scene with no flood at all.
+All runs are of 5e98aba9, on eight cores that other work used too. Our share moved between 4.5 and 7 cores, so these are batches a second for each core that we got.
 
-**Test.** P89 now also demands three quarters of the first busy rate in the last busy phase. The record of seed 470001 fails that, and the other two pass. It runs outside CI.
+| seed | flood | new tenants | all have an archive | 150 s after the start |
+|---|---|---:|---:|---:|
+| 470001 | yes | 6.3 | 5.3 | 5.5 |
+| 470002 | yes | 4.9 | 3.9 | 3.6 |
+| 470003 | yes | 6.2 | 5.2 | 4.2 |
+| 470001 | **no** | 6.6 | 6.5 | 5.4 |
+
+With a flood, the rate fell by 16% to 20% before that had begun. With none, it was 18% lower at the same age, and moved between 4.2 and 5.5 from the second minute on. So nothing that a backlog leaves behind shows above this machine's noise. We have no run on a quiet one.
+
+**Fix.** The service is unchanged. It searches both when an upload is opened and when it is submitted, and one search less would only be faster.
+The check was blind, since it took the lower of the two busy rates. P89 now also demands, after the backlog, three quarters of the rate in the added phase.
+
+**Test.** P89, outside CI. `scripts/check-promises doctor` shows that it notices a slow last phase. Other work that takes a quarter of the cores meanwhile also fails it, as in seed 470003.
