@@ -1,15 +1,25 @@
-# The soak test says that two counts grow
+# The soak test fails on a busy machine
 
-**Found by** one run of `scripts/soak` on 69b2e75c, on eight cores of a busy machine. [The record](../../results/soak-69b2e75.json) has every sample. It is open.
+**Found by** two runs of `scripts/soak`, on eight cores that other work could use too. In both, all 2,880 proofs verified and blame was exact. It is open: no run has passed since 0ea461ea, and none has had a quiet machine.
 
-**How it shows.** All 2,880 proofs verified, blame was exact, and the leader's memory was level. Two counts failed.
+| record | the machine's load | what failed |
+|---|---|---|
+| [69b2e75c](../../results/soak-69b2e75.json) | over 50 near the end | Proven workers in etcd, 1,586 to 1,688. The leader's open files, 92 to 101. |
+| [5e98aba9](../../results/soak-5e98aba.json) | 36 to 236, and highest in the last quarter | Thirteen quantities, with the leader's files among them. Proven workers were level. |
 
-| count | second quarter | last quarter | its course |
-|---|---|---|---|
-| Proven workers in etcd | 1,586 | 1,688 | It peaked at 1,704, and ended at 1,618. |
-| The leader's open files | 92 | 101 | It stayed at 95 or below for 27 minutes, then jumped from 80 to 99, fell to 87, and ended at 103. |
+Beside the second run we listed the proven workers and the leader's sockets every five seconds.
 
-**Cause.** It is not established, but neither course looks like a leak. The first count follows the workers who came in the last ten minutes. In [the run that passed](../../results/soak-0ea461e.json) it moved over nearly the same range, downwards.
-The files jumped at about the time when the machine's load rose past 50. In the run that passed they followed the backlog, up to 178 and back to 87.
+**Proven workers do not leak.** No worker was still listed 608 s after it had left, and the rule is ten minutes. The soak replaces about 970 workers in that time, and each has two keys if it lived to do verified work.
+So the count stays under 2,000. That share was 85% in the second run, and would have been 82% and 87% in the first. We did not establish what moves it.
 
-We changed neither the test nor the service, and did not repeat the run.
+**The leader's files were idle connections to the bucket.** Those were usually 48 and reached 151, while the service was up to 24 jobs behind. They stayed for 90 s after it had caught up, since the pool kept each for that long, and looked only as often.
+A passing stall so filled more than the tenth of a quarter that the soak allows. The first run has the same shape: a step of 19 files that lasted for nine samples.
+
+**Fix, for those.** The pool now keeps an idle connection for 15 s. The cost is a new handshake after a longer pause. The soak has not been run with this.
+
+**The other twelve** rose with that same backlog. If the samples end before it, at 27 minutes, only one fails: Garage's disk beyond its live blobs, 336 to 364 MiB.
+Empty folders are enough to explain that. Garage never removes a block's folder, and a node had 38,031 of the 65,792 that it can have. At 4 KiB each they take 149 MiB, and stop at 257. They fill too slowly for the soak, so it may fail for them on a quiet machine too.
+
+A worker's `earnings.jsonl` also grows, by 2.3 KiB a job, which is just within what the soak takes for noise. The manual now lists both. We did not change the soak.
+
+**Test.** `a_connection_that_is_no_longer_used_…` in the store's `blobs/link.rs`, and `scripts/soak`, outside CI.
