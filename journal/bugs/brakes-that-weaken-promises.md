@@ -22,13 +22,27 @@ A tenant's later batches are refused while 256 of its runs wait for their receip
 
 No fix keeps the other promises. A tenant can cancel and retry faster than the leader replays, and each run keeps its records until it is audited. So either those records [fill the metadata store](tenant-fills-etcd.md), or work is paid or dropped unchecked, or that tenant waits. No other tenant does.
 
+We took the brake out, on real processes with etcd and Garage. The bucket refused to archive receipts, and a tenant cancelled and retried eight batches for 90 s.
+With the brake, etcd stayed at 2,671 keys from the tenth second on. Without it, etcd had 12,093 keys, and gained two with each retry. A full etcd stops every tenant, so the brake stays.
+
 `no_batch_waits_for_the_audits_of_earlier_ones` is expected to fail.
 
 ## `queue_full` means too many unfinished batches or uploads: open
 
 A strained bucket gives it too, to a batch that would wait over 20 s behind its tenant's earlier ones.
 
-Such a batch can be taken, held or refused. [Taking it](../strained-bucket.md) lowered the rate from 3.5 proofs a second to 2.0, in runs that had none of the four limits for a strained bucket. Under a lasting overload a held call waits without bound, so its client or proxy ends it, with no word of when to come again.
-The other transient code, `unavailable`, would send clients to look for another leader. We changed nothing.
+Such a batch can be taken, held or refused. We tried each, with the other limits for a strained bucket in place.
+The real runs are [the case of slices](../strained-bucket.md) in `scripts/overload-store`, with `--capacity 3.5 --loads 4 --seconds 120`. Each is one run of a debug build on a busy machine.
+
+| the batch is | proofs in 60 s of virtual time, of 120 | proofs a second on real processes | proofs in their last three times ten seconds |
+|---|---:|---:|---|
+| **refused after 20 s** | 111 | 3.8 | 34, 47, 26 |
+| taken at once | 111 | 2.3 | 22, 11, 20 |
+| taken after 20 s | 111 | 2.7 | 19, 17, 4 |
+| held until its turn | 111 | not run | |
+
+The model made all four look alike, but on real processes the rate kept falling once every batch was taken.
+Holding has no bound. In the model, with 480 batches in all, 328 calls waited for over 45 s, and one for 174. Our client gives a silent call up after 45 s, and a proxy would end it with no word of when to come again.
+The other transient code, `unavailable`, would send clients to look for another leader. So the refusal stays.
 
 `nor_is_a_batch_refused_that_its_tenants_queue_has_room_for` is expected to fail.

@@ -21,11 +21,18 @@ Past `--storage-quota-mib`, further ones get `forbidden`. By default that takes 
 Every liar is named with evidence that is kept for good, and no worker can keep a newcomer out. With free keys a liar cannot be told from a newcomer until it has lied. So each new key gets a request, and each can earn a bundle.
 Any bound gives up one of those promises.
 
+We built three bounds and kept none. Each ran on real processes, with a quota of 1 MiB and a circuit of 2^9 gates.
+
+| tried | result |
+|---|---|
+| Count every archived batch in the quota | The archive stopped growing. An honest tenant that sent one new statement at a time got `forbidden` for batch 146, and nothing that it can do frees that room. |
+| The same, but let the first unpublished batch in, as is promised | That tenant was never refused, and its archive passed 3 MiB as before. |
+| Ask no stranger after four convictions | Four rogues with throwaway keys left 0.5 MiB of evidence in 147 jobs, against 18 MiB. But we then replaced the two honest workers with new ones. The next job had no proof after 60 s, against 0.7 s without the rule. |
+
 | option, weighed and not built | why not |
 |---|---|
-| Count the archive in the quota | An honest tenant would then stop one day, and one with a small quota at the upgrade. Its first unpublished batch is let in beyond the quota, so that rule would have to go too. |
 | Pace batches that need no proof | A tiny circuit's real proofs come about as fast. |
-| Ration strangers' trials after convictions | Free keys look like honest newcomers, so anybody could keep those out. |
+| Let that rule for strangers lapse after a time | The evidence then grows more slowly, and still has no bound. |
 | Share one second copy of each key among bundles | A bundle shrinks to about a third, and the total still has no bound. |
 
 The operator can revoke the tenant's token, or use `--market`.

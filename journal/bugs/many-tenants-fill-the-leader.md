@@ -15,7 +15,7 @@
 | Their own rooms for small calculations | Half of `--calculator-memory-mib`, whose default is now at most half of the machine. |
 | Making keys | A third of the machine, and a sixth for the side lane. A larger step runs alone. One that exceeds the whole machine is refused. |
 
-We did not build one pool for all kinds. A call can hold one kind while it waits for another, so that could deadlock.
+One pool for all kinds [deadlocks](#still-open).
 
 **Cost.** Tenants who fill a pool with unread downloads or slow calculators make others' large calls wait, or their large answers get `queue_full`. With 8 GiB that takes 16 tenants, or eight to hold up calculators.
 At first a body took its room before it came. An independent test then stopped an honest batch with 16 trickling connections. JSON and slices now count in the pool only once they are whole.
@@ -29,10 +29,24 @@ Neither can wait for room, so each was still bounded only for its tenant. Cut ke
 
 With 8 GiB it takes 16 tenants at their own limits to reach either.
 
+## The names of slices
+
+Each tenant could name 2^20 slices, which take about 500 MiB. All tenants' now share a quarter of the machine, and each has 16,384 beside that: a full queue of batches of 256 chunks.
+Past that, a later batch gets `queue_full`. The first unpublished batch is let in, as it is beyond the tenant's own limit.
+
+**Cost.** With 8 GiB, four tenants at their own limits hold the others to that reserve, and failed jobs keep their slices until they are skipped. A tenant beyond its reserve makes the leader walk over all unpublished jobs for each upload that it opens.
+
 ## Still open
 
-The names of slices and carried values are bounded only for each tenant, and the pools together exceed the machine.
-No total can hold for any number of tenants: each is promised its first unpublished batch whatever the others do, and that takes memory. A total for later batches would only make each tenant's part smaller, and is not built.
-`the_slices_that_all_tenants_may_name_fit_the_leaders_memory` is expected to fail.
+The values that slicing carries between chunks are bounded only for each tenant. And the pools and reserves together exceed the machine: with 8 GiB, the calls of 100 tenants may hold 9.6.
+We tried two bounds in unit tests, and kept neither.
 
-**Tests.** `so_are_those_of_all_tenants_…` in the coordinator's `core/quota.rs`; `half_sent_bodies_of_many_tenants_…`, `a_thousand_tenants_fill_only_the_pool_…`, `a_hundred_tenants_take_half_as_much_again_…` and `a_small_machine_takes_one_large_step_at_a_time_…` in `api`, and `a_hundred_shares_add_only_a_few_threads` in `slicing`.
+| tried | result |
+|---|---|
+| One pool of 8 GiB for two kinds | Each call took 128 MiB of one kind, and then 64 of the other. All of 63 calls ended, and none of 64. With a pool for each kind, all of 100 did. |
+| One room of three tenants' worth for carried values | A witness keeps those while its upload is open. Three tenants that each left one half sent kept a fourth's out, and that may be its first unpublished batch. With a room each, 40 did not. |
+
+No total can hold for any number of tenants: each is promised its first unpublished batch whatever the others do, and that takes memory.
+`what_all_tenants_calls_may_hold_fits_the_machine` in `api` is expected to fail.
+
+**Tests.** `so_are_those_of_all_tenants_…`, `the_slices_that_all_tenants_…` and `tenants_who_fill_that_room_…` in the coordinator's `core/quota.rs`; `half_sent_bodies_of_many_tenants_…`, `a_thousand_tenants_fill_only_the_pool_…`, `a_hundred_tenants_take_half_as_much_again_…` and `a_small_machine_takes_one_large_step_at_a_time_…` in `api`, and `a_hundred_shares_add_only_a_few_threads` in `slicing`.

@@ -26,9 +26,14 @@ An upload that has ended stores nothing further. A tenant's deletions that take 
 **Tests.** `one_whose_batches_are_proved_goes_on_…` in the API tests, and `undeleted_witnesses_that_were_spanned_…` in the coordinator's.
 
 **Cost.** While the bucket deletes nothing, proved witnesses gather in it with no bound, one batch of each tenant at a time.
+We accept that. Journals gather then in any case, the collector deletes a witness faster than workers prove one, and the alternative stops honest tenants whose bucket has room.
 
 ## Still open
 
 A tenant is still refused its first batch while twice its quota of uploads that were never proved waits to be deleted. The refusal is `queue_full`, and ends when deletes work again.
 No fix is possible. Each such upload can be of the first batch, so to store them all is the bug at the top of this page.
 `the_first_unpublished_batch_is_stored_however_many_abandoned_uploads_are_undeleted` is expected to fail.
+
+A new leader also starts the count again, so a tenant may store as much once more in each term, for as long as deletes fail.
+Nothing that is stored says whose an abandoned upload was: its folder has a random name, and its record is deleted. A new leader can therefore only refuse every tenant for those folders, or none. A fix needs a new record.
+`a_new_leader_counts_the_undeleted_uploads_of_earlier_terms` is expected to fail.
