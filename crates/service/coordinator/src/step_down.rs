@@ -33,6 +33,8 @@ pub struct Vitals {
     pub disk_full: AtomicBool,
     /// Why the blob store did not answer the latest question.
     pub blob_trouble: watch::Sender<Option<Error>>,
+    /// Whether it has once answered, and was no stock Garage.
+    is_bucket_vetted: AtomicBool,
     /// How many its gateway hears.
     pub workers: AtomicUsize,
     /// It leads, has jobs, and is starved of CPU.
@@ -111,7 +113,15 @@ impl Vitals {
 /// Returns once the blob store has answered a question. Until then it says why not.
 pub async fn reach(blobs: &Blobs, vitals: &Vitals) {
     let mut logged: Option<Instant> = None;
-    while let Err(error) = blobs.probe().await {
+    let try_it = async || {
+        blobs.probe().await?;
+        if !vitals.is_bucket_vetted.load(Relaxed) {
+            blobs.refuse_stock_garage().await?;
+            vitals.is_bucket_vetted.store(true, Relaxed);
+        }
+        Ok::<_, Error>(())
+    };
+    while let Err(error) = try_it().await {
         if logged.is_none_or(|at| at.elapsed() > REMINDER) {
             tracing::error!("cannot use the blob store, and so cannot lead: {error}");
             logged = Some(Instant::now());

@@ -6,7 +6,15 @@ use std::time::Duration;
 use shardproof_lab::damage::{Lone, Meddler, Meddling};
 use shardproof_lab::scratch::Scratch;
 
-use crate::lone::run_on;
+use crate::lone::{OnS3, run_on, says};
+use crate::service::{SMALL, Shape};
+
+fn as_stock_garage(request: &str) -> Option<Meddling> {
+    let words = "Forbidden: Garage does not support anonymous access yet";
+    let head = format!("HTTP/1.1 403 Forbidden\r\ncontent-length: {}", words.len());
+    let is_unsigned = request.starts_with("GET") && request.contains("/probe-unsigned");
+    is_unsigned.then(|| Meddling::Say(format!("{head}\r\n\r\n{words}")))
+}
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn no_service_is_founded_on_a_stock_garage() {
@@ -15,16 +23,25 @@ async fn no_service_is_founded_on_a_stock_garage() {
         tokio::try_join!(Lone::etcd(dir.path()), Lone::garage(dir.path())).unwrap();
     let bucket = Meddler::before(&garage.address).await.unwrap();
     let config = Lone::config(dir.path(), &etcd.address, &bucket.address);
-    bucket.meddle(|request| {
-        let words = "Forbidden: Garage does not support anonymous access yet";
-        let head = format!("HTTP/1.1 403 Forbidden\r\ncontent-length: {}", words.len());
-        let is_asked = request.starts_with("GET") && request.contains("/probe");
-        is_asked.then(|| Meddling::Say(format!("{head}\r\n\r\n{words}")))
-    });
+    bucket.meddle(as_stock_garage);
     let refused = run_on(&config, &["found"]).await;
     assert!(String::from_utf8_lossy(&refused.stderr).contains("stock Garage"), "{refused:?}");
     bucket.meddle(|_| None);
     assert!(run_on(&config, &["found"]).await.status.success());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn nobody_leads_a_service_that_is_on_one_until_it_is_patched_and_a_backup_still_works() {
+    let site = OnS3::start(Shape { workers: 0, ..SMALL }).await;
+    site.service.alice.skip(0).await.unwrap();
+    site.bucket.meddle(as_stock_garage);
+    site.coordinator().process.restart().unwrap();
+    says(site.coordinator(), "stock Garage").await;
+    let backup = site.service.folder.path("backup");
+    let backed_up = run_on(&site.config, &["backup", "--out", backup.to_str().unwrap()]).await;
+    assert!(backed_up.status.success(), "{backed_up:?}");
+    site.bucket.meddle(|_| None);
+    site.service.alice.skip(1).await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
