@@ -61,12 +61,13 @@ layout and pulls from both at once. With both changes the same fault was over in
 
 The first test was wrong. Its disk failed syncs that overlap, which the chosen variant makes; taking them
 in turn at 100 ms each made some puts time out, so they now overlap. And it caught the unsafe variant in only some runs, since one lucky node of three saves the blob. It now runs two
-nodes and asks each alone. The disk models only the pointer. That a synced block's new parent folder is durable too is left to
+nodes and asks each alone. The disk then modelled only the pointer. That a synced block's new parent folder is durable too is left to
 the file system, and is not tested.
 
 An independent review planted bugs to see what that test notices. Without the library it failed in 5 runs of 5, once only in the
 fourth round. With a library that counts a sync as done when it begins, it passed 4 of 4, so `racing.c` now makes senders
-meet a sync that is under way. With `data_fsync` off it passed 2 of 2: **no test here shows that a block's file is synced**.
+meet a sync that is under way. With `data_fsync` off it passed 2 of 2, so it did not show that a block's file is synced.
+The disk now also drops each block whose bytes or name were not synced. With `data_fsync` off, the test then failed in 2 runs of 2, at its first blob that is kept in a file.
 
 *`a_put_that_returned_survives_a_power_cut_everywhere`.*
 

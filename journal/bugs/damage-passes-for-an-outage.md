@@ -13,11 +13,11 @@ It believes after two minutes, where the first rule takes 20 s. Silence and the 
 
 **Cost.** A store that fails its old blobs on every endpoint for two minutes, serves new ones, and then recovers, fails their jobs as `witness_lost`. The tenant retries them. An inquest reads its blob again, and at most four run at once.
 
-[Errors no longer count as damage at all](errors-pass-for-a-loss.md), so the inquest is gone, and so is the next case.
+[Errors no longer count as damage at all](errors-pass-for-a-loss.md), so the inquest is gone, and so is the next case. `a_blob_is_unreadable_only_if_its_errors_last_and_only_while_they_do` and `a_blob_is_unreadable_even_if_each_read_of_it_is_slow_to_fail` have taken the place of its tests.
 
 **Errors that take over 4 s.** The inquest at first waited minutes for each endpoint's own error, however late. An independent tester then ran a sound Garage whose cold blocks took 7 s to read.
 Garage ends such a read at its own timeout, and serves a new blob at once, so sound blobs were called damaged. From outside, that store and one with slow bad sectors give the same answers for as long as the slowness lasts.
-A slow store must never fail a job, so that part was undone. `or_if_each_read_of_it_is_slow_to_fail` is expected to fail.
+A slow store must never fail a job, so that part was undone. Its test was then expected to fail.
 No rule can do better. Take any time after which it calls the blob damaged: a sound store that is slow for just that long has given the same answers, and its job has then failed.
 
 **A cut key no longer stops the election.** A new leader read every cut key before it served, and gave up its term at the first error. So one such key kept everybody from leading, and it need not be called damaged to end that.

@@ -19,4 +19,6 @@ Such a leader does not know the page's convicts, and could pay one. So a full pa
 
 Format 7 has no filter, and a restore that moves the count of pages drops it. The first leader that reads all pages writes it. Until then an unread page keeps every worker waiting, though proofs are served.
 
+[The filter has since given way to a list of each page's convicts](given-up-page-ends-bans.md), which keeps no honest worker out. [A restore writes the lists that are missing](catching-up-checks-nothing.md).
+
 **Tests.** `marks/verdict_pages.rs` in the lab.
