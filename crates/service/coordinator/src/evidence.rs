@@ -68,6 +68,12 @@ pub async fn assemble(shop: &Workshop, digest: Digest) -> anyhow::Result<Bytes> 
     Ok(whole)
 }
 
+/// Whether this failure to read a bundle is a loss that the operator has accepted.
+pub async fn is_given_up(shop: &Workshop, digest: Digest, failure: &anyhow::Error) -> bool {
+    failure.downcast_ref().is_some_and(Error::needs_mending)
+        && shop.blobs.is_given_up(&keys::evidence(digest)).await
+}
+
 /// Both copies as they should be, if either in `blobs` gives the bundle with the keys in `key_blobs`.
 pub(crate) async fn sound_copies(
     blobs: &Blobs,

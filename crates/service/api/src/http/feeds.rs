@@ -13,7 +13,7 @@ use axum::{BoxError, Json, body::Body};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use shardproof_circuit::Digest;
-use shardproof_coordinator::{Leader, evidence, records::FeedHead};
+use shardproof_coordinator::{Leader, Workshop, evidence, records::FeedHead};
 use shardproof_protocol::api::{
     ApiError, ErrorCode, NumberedReceipt, Receipt, ReceiptCursor, VerdictSummary,
 };
@@ -119,9 +119,27 @@ async fn get_evidence(
         return evidence_elsewhere(&api, others.await?, digest, &headers).await;
     }
     let shop = &leader.shop;
-    let size = evidence::size(shop, digest).await.map_err(store_error)?;
-    let bundle = async { evidence::assemble(shop, digest).await.map_err(store_error) };
+    let size = read_evidence(shop, digest, evidence::size(shop, digest)).await?;
+    let bundle = read_evidence(shop, digest, evidence::assemble(shop, digest));
     Ok(allowance.answer(size, bundle).await?.into_response())
+}
+
+/// Nobody is told to wait for a bundle that a restore has given up.
+async fn read_evidence<T>(
+    shop: &Workshop,
+    digest: Digest,
+    read: impl Future<Output = anyhow::Result<T>>,
+) -> Result<T, ApiError> {
+    match read.await {
+        Err(loss) if evidence::is_given_up(shop, digest, &loss).await => {
+            let why = format!(
+                "a restore gave up the evidence {digest}. Its verdict stands, and a judge or a \
+                 later backup may have the bundle"
+            );
+            Err(ApiError::new(ErrorCode::Conflict, why))
+        }
+        read => read.map_err(store_error),
+    }
 }
 
 /// It is not found only if every cell says so.

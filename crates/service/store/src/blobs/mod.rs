@@ -9,6 +9,7 @@ mod copies;
 mod deleting;
 mod fetching;
 mod folder;
+mod given_up;
 mod length;
 mod link;
 mod mirror;
@@ -41,6 +42,7 @@ use crate::{Error, StoreConfig};
 use cache::Cache;
 pub use copies::copy_key;
 use folder::Folder;
+pub use given_up::GIVEN_UP;
 use moving::Movable;
 use parts::Held;
 pub use parts::{part_key, split_key};
@@ -152,7 +154,8 @@ impl Blobs {
     }
 
     /// The same blobs, for a reader that expects some to be absent, and believes it at once.
-    /// Any other reader takes absence for a suspicion, and spends two seconds on checking it.
+    /// Any other reader takes absence for a suspicion, and spends two seconds on checking it,
+    /// unless the blob was [given up](Self::is_given_up).
     pub fn hasty(&self) -> Self {
         Self { is_hasty: true, ..self.clone() }
     }

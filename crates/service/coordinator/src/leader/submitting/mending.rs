@@ -11,7 +11,7 @@ use shardproof_store::{Blobs, Error};
 use super::{Leader, Result, unavailable};
 use crate::backup::contents::has_come_back;
 use crate::keys::{self, SliceRef};
-use crate::records::{Manifest, Statement, Stored};
+use crate::records::{Cause, Manifest, Statement, Stored};
 use crate::setback::Setback;
 use crate::spec::JobInputs;
 use crate::storing::StoredValue;
@@ -40,17 +40,34 @@ impl Leader {
         Ok(job)
     }
 
-    /// The inputs of this batch, if it has this statement and its witness is unreadable.
+    /// The inputs of this batch, if it has this statement and its witness is unreadable. If a restore
+    /// gave that witness up, the job makes way for one on the witness that is being sent.
     pub(super) async fn witness_to_mend(
         &self,
         tenant: &str,
         batch: u64,
         statement: Statement,
     ) -> Result<Option<JobInputs>> {
+        self.fail_if_given_up(tenant, batch, statement).await?;
         let found = self.unreadable(tenant, batch).await?.filter(|(inputs, blobs)| {
             inputs.statement == statement && blobs.iter().any(|it| inputs.has_in_witness(it))
         });
         Ok(found.map(|(inputs, _)| inputs))
+    }
+
+    /// Such a job is live until somebody reads its witness, and a live job takes no other.
+    async fn fail_if_given_up(&self, tenant: &str, batch: u64, statement: Statement) -> Result<()> {
+        let is_restored = self.history != self.deployment;
+        if is_restored
+            && let Some(job) =
+                self.peek_ledger(tenant, move |l, t| Ok(l.inputs_of(t, batch))).await?
+            && job.statement == statement
+            && self.shop.blobs.is_given_up(&keys::upload(job.upload)).await
+        {
+            let failure = Cause::WitnessLost.with("a restore gave up its witness; submit it again");
+            self.call(move |core| core.ledger(|ledger| ledger.fail(job.run, failure))).await?;
+        }
+        Ok(())
     }
 
     /// Nobody can submit a span's witnesses again. So its unreadable packs are copied anew from its batches.

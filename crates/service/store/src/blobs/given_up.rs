@@ -1,0 +1,15 @@
+//! Blobs whose loss an operator has accepted. No reader waits for one to come back.
+
+use super::{Blobs, copies};
+
+/// Has a folder with a note under the name of each such blob, in a backup too.
+pub const GIVEN_UP: &str = "given-up";
+
+impl Blobs {
+    /// Whether this blob, or the one that it is a copy of, has a note. For a folder, whether any blob in
+    /// it has. False if the store does not say.
+    pub async fn is_given_up(&self, key: &str) -> bool {
+        let first = key.trim_end_matches(copies::SUFFIX).replacen("archive/copy/", "archive/", 1);
+        self.list(&format!("{GIVEN_UP}/{first}")).await.is_ok_and(|notes| !notes.is_empty())
+    }
+}
