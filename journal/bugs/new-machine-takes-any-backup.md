@@ -21,6 +21,14 @@
 
 Our first try took a backup that names no key for one of another key. An independent test showed that this stopped the right backup of any earlier version, after a founding by mistake.
 
+## An earlier version's backup
+
+Its records name no key, so it passed for any service's. Its receipts do name a signer. `restore` now puts a hash of the latest one's address in the field that names the key, and the first leader compares both its key and its address with that. No format changes.
+
+It costs one more read in a restore. The right backup is stopped once if the key has changed since its last receipt, and the new key has served another deployment. Only cell 0 compares, since the others do not know the signer. A receipt that cannot be read at once names nothing.
+
+`so_it_does_an_earlier_versions_backup_unless_that_has_its_receipt_key` restores a backup of format 8 on real processes, under another key and under its own.
+
 ## Still open
 
 `restore` itself exits with 0, since its inputs are those of the other service's own recovery. The wrong backup is then served in these cases:
@@ -29,9 +37,7 @@ Our first try took a backup that names no key for one of another key. An indepen
 |---|---|
 | No observer returns. | That service's own recovery. |
 | It brings its own `receipts.key`, as a single coordinator's does by default. | The same, and a client that shows a made-up token. The lost key's tokens cannot be checked. |
-| It has the same key, or is of an earlier version and names none. | The right backup, after a founding by mistake. |
-
-An earlier version's backup names no key, but its receipts name a signer. We did not build a check on that. The record of terms holds a hash of the key of tokens, which follows from the secret key and not from its address. So the check needs a new field, or a leader that reads a receipt before its first mark. The latest receipt may also be older than a change of key, and the check could then stop the right backup, as our first try did.
+| It has the same key, or is of an earlier version and has no receipt that names one. | The right backup, after a founding by mistake. |
 
 `another_services_backup_is_refused_though_it_brings_its_own_receipt_key` is expected to fail.
 

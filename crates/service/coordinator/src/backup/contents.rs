@@ -15,7 +15,7 @@ use serde::Serialize;
 use shardproof_circuit::Digest;
 use shardproof_protocol::{Id, api::VerdictSummary};
 use shardproof_prover::CutKey;
-use shardproof_store::{Archive, Blobs, Deployment, Error, FORMAT, Worth, part_key};
+use shardproof_store::{Archive, Blobs, Deployment, Error, FORMAT, GIVEN_UP, Worth, part_key};
 
 use crate::core::Keep;
 use crate::evidence;
@@ -26,9 +26,7 @@ use crate::records::{JobRecord, Manifest, Records, Stage, Stored, Verdicts, deco
 use crate::sources;
 
 const AT_ONCE: usize = 16;
-/// Has a folder under the name of each blob that an operator has given up, in a backup too.
-const GIVEN_UP: &str = "given-up";
-/// The empty blob in such a folder.
+/// The empty blob in each folder of [`GIVEN_UP`].
 const NOTE: &str = "note";
 
 /// What a copy came to.
@@ -176,13 +174,16 @@ impl Copier {
             if let Some(key) = &tenant.unreadable {
                 self.lacks(key, Need::Required);
             }
-            let mut proofs = Vec::new();
+            let (mut proofs, mut spanned) = (Vec::new(), BTreeSet::new());
             let archived =
                 stream::iter(0..tenant.floor).map(|batch| self.archived_job(name, batch));
             let mut archived = archived.buffered(AT_ONCE);
-            while let Some(more) = archived.try_next().await? {
+            while let Some((more, statement)) = archived.try_next().await? {
                 proofs.extend(more);
+                spanned.extend(statement);
             }
+            // Only now, or one might land on the proof that a repeat of its statement has.
+            each(spanned, async |it| self.note_spanned(&key::statement(name, it)).await).await?;
             proofs.extend(tenant.jobs.values().filter_map(proof_of));
             self.proofs(proofs).await?;
         }
@@ -260,27 +261,39 @@ impl Copier {
         .await
     }
 
-    /// Returns the proofs in blobs that the batch, and the record of its statement, name.
-    async fn archived_job(&self, tenant: &str, batch: u64) -> Result<Vec<(Digest, Stored)>> {
+    /// Returns the proofs in blobs that the batch, and the record of its statement, name. Or else
+    /// that statement, if it was spanned.
+    async fn archived_job(
+        &self,
+        tenant: &str,
+        batch: u64,
+    ) -> Result<(Vec<(Digest, Stored)>, Option<Digest>)> {
         let Some(job) = self.archived(&key::job(tenant, batch)).await? else {
-            return Ok(Vec::new());
+            return Ok(<_>::default());
         };
         let job: JobRecord = decode(&job)?;
-        if let (Stage::Spanned(_), Some(statement)) = (&job.stage, job.statement) {
-            self.note_spanned(&key::statement(tenant, statement.digest)).await?;
+        let Some((statement, own)) = proof_of(&job) else {
+            let spanned = job.statement.filter(|_| matches!(job.stage, Stage::Spanned(_)));
+            return Ok((Vec::new(), spanned.map(|it| it.digest)));
+        };
+        let record = key::statement(tenant, statement);
+        let other = self.archived(&record).await?.and_then(|bytes| decode(&bytes).ok());
+        if self.from.is_some() && other == Some(Stored::NO_PROOF) {
+            self.archive_in(&self.to).replace(&record, &encode(&own)).await?;
         }
-        let Some((statement, own)) = proof_of(&job) else { return Ok(Vec::new()) };
-        let other = self.archived(&key::statement(tenant, statement)).await?;
-        let proofs = other.and_then(|bytes| decode(&bytes).ok()).into_iter().chain([own]);
-        Ok(proofs.filter(|it| !matches!(it, Stored::Inline(_))).map(|it| (statement, it)).collect())
+        let proofs = other.into_iter().chain([own]).filter(|it| !matches!(it, Stored::Inline(_)));
+        Ok((proofs.map(|it| (statement, it)).collect(), None))
+    }
+
+    fn archive_in(&self, blobs: &Blobs) -> Archive {
+        Archive::new(blobs.clone(), self.deployment, worth).in_format(self.format)
     }
 
     /// The record of a spanned statement follows from its job, so it is made even if `from` lacks it.
     async fn note_spanned(&self, record: &str) -> Result<()> {
         let is_there = self.present.contains(&format!("archive/{record}"));
         if self.from.is_some() && self.format == FORMAT && !is_there {
-            let archive = Archive::new(self.to.clone(), self.deployment, worth);
-            archive.add(record, &encode(&Stored::NO_PROOF)).await?;
+            self.archive_in(&self.to).add(record, &encode(&Stored::NO_PROOF)).await?;
         }
         Ok(())
     }
@@ -305,9 +318,7 @@ impl Copier {
     }
 
     async fn archived(&self, record: &str) -> Result<Option<Vec<u8>>> {
-        let archive = |blobs: &Blobs| {
-            Archive::new(blobs.clone(), self.deployment, worth).in_format(self.format)
-        };
+        let archive = |blobs: &Blobs| self.archive_in(blobs);
         let (name, copy) = (format!("archive/{record}"), format!("archive/copy/{record}"));
         let (mut ours, mut theirs) = (None, None);
         if self.present.contains(&name) || self.present.contains(&copy) {

@@ -55,7 +55,7 @@ pub(super) struct Later {
     pub(super) is_anchored: bool,
     /// That of the latest term. A new metadata store would count from the start.
     pub(super) epoch: u64,
-    /// Stands for the receipt key of the latest term.
+    /// Stands for the receipt key of the latest term, or else for the address that signed a receipt.
     pub(super) signer: Place,
     /// Whether these records came from a backup on a machine that had never served them, and no
     /// coordinator has led since. They may be another service's.

@@ -9,7 +9,7 @@ use super::audit::Audit;
 use super::head::{Check, Head};
 use super::log::Held;
 use super::marks::{Mark, Marks};
-use super::past::{HISTORY, Past, TERMS, history_of};
+use super::past::{HISTORY, Past, TERMS, has_record, history_of};
 use super::{Pairs, REBUILT, WorthOf, format6};
 use crate::Error;
 
@@ -107,6 +107,21 @@ impl State {
             "{ours} and {theirs} may be of two histories of one deployment, as after a rehearsal. \
              Restore the one that you mean to keep, with an empty store in place of the other"
         )))
+    }
+
+    /// Just enough of it to tell its history from another.
+    pub(super) fn lineage(&self) -> Vec<u8> {
+        let past = self.records.iter().filter(|(key, _)| has_record(key) || *key == HISTORY);
+        let lineage = (self.head.last, self.head.next, BTreeMap::from_iter(past));
+        postcard::to_extend(&lineage, Vec::new()).expect("it is plain data")
+    }
+
+    /// Whether neither this state nor the one with that [lineage](Self::lineage) came from the other.
+    pub(super) fn has_parted_from(&self, lineage: &[u8]) -> bool {
+        postcard::from_bytes(lineage).is_ok_and(|(last, next, records)| {
+            let other = Self { head: Head { last, ..Head::at(next) }, records, damage: None };
+            self.follows(&other, ["", ""]).is_err()
+        })
     }
 
     /// Of the metadata store and a backup, with the records of the other.

@@ -1,13 +1,16 @@
 //! What `backup`, `restore` and the service say once the bucket has been lost.
 
 use std::fs;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use serde_json::Value;
-use shardproof_coordinator::{keys, records::key};
+use shardproof_coordinator::records::{Stored, encode, key};
+use shardproof_coordinator::{backup, keys, opening::worth};
 use shardproof_lab::cluster::Role;
 use shardproof_lab::damage::{Meddling, make_unreadable};
-use shardproof_protocol::api::ErrorCode;
-use shardproof_store::StoreConfig;
+use shardproof_protocol::api::{ErrorCode, JobState};
+use shardproof_store::{Archive, Blobs, StoreConfig};
 
 use crate::lone::{OnS3, run_on};
 use crate::service::{SMALL, Service, Shape, code, eventually};
@@ -190,4 +193,145 @@ async fn what_was_given_up_and_made_again_is_missed_when_it_goes_again() {
         run(service, stores, 1, "restore --replace --from tuesday").await["lacking"][0],
         shard
     );
+}
+
+#[tokio::test]
+async fn nobody_is_told_to_wait_for_evidence_that_a_restore_gave_up() {
+    let service = &Service::start(NO_WORKERS).await;
+    let (stores, operator) = (&service.stores(), service.cluster.operator().unwrap());
+    let process = &service.cluster.coordinators[0].process;
+    run(service, stores, 0, "backup --out earlier").await;
+    service.cluster.fleet.add(crate::mending::rogue("malformed")).unwrap();
+    service.submit(0, 0).await.unwrap();
+    eventually("a verdict", async || operator.verdicts(0).await.unwrap().len() == 1).await;
+    let evidence = operator.verdicts(0).await.unwrap()[0].evidence;
+    let refusal = async || {
+        operator.verdicts(0).await.unwrap();
+        service.get("operator", &format!("/v1/evidence/{evidence}")).await.refusal()
+    };
+    run(service, stores, 0, "backup --out later").await;
+    fs::remove_dir_all(service.blob(keys::EVIDENCE)).unwrap();
+    assert_eq!(refusal().await, "503 unavailable", "a restore may yet bring it back");
+
+    process.kill();
+    run(service, stores, 0, "restore --accept-loss --from earlier").await;
+    process.restart().unwrap();
+    assert_eq!(refusal().await, "409 conflict");
+
+    process.kill();
+    run(service, stores, 0, "restore --from later").await;
+    process.restart().unwrap();
+    operator.evidence(evidence).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_batch_that_a_restore_gave_up_is_not_looked_for_again_and_again() {
+    let site = OnS3::start(Shape { flags: "--recent-batches 1", ..NO_WORKERS }).await;
+    let (service, process) = (&site.service, &site.coordinator().process);
+    let (blobs, job) = (site.config.open().await.unwrap().1, key::job("alice", 0));
+    let copies = ["archive", "archive/copy"].map(|folder| format!("{folder}/{job}"));
+    run(service, &site.config, 0, "backup --out backup").await;
+    for batch in 0..4 {
+        service.alice.skip(batch).await.unwrap();
+    }
+    let last = format!("archive/{}", key::job("alice", 2));
+    eventually("the archive", async || blobs.size(&last).await.is_ok()).await;
+    service.alice.skip(4).await.unwrap();
+    process.kill();
+    for copy in &copies {
+        blobs.delete(copy).await.unwrap();
+    }
+    run(service, &site.config, 0, "restore --accept-loss --from backup").await;
+    process.restart().unwrap();
+    service.alice.status(4).await.unwrap();
+
+    let looks = Arc::new(AtomicUsize::new(0));
+    let counted = looks.clone();
+    site.bucket.meddle(move |request| {
+        let is_look = copies.iter().any(|copy| request.contains(&format!("/shardproof/{copy} ")));
+        counted.fetch_add(is_look.into(), Relaxed);
+        None
+    });
+    assert_eq!(service.get("alice", "/v1/batches/0").await.refusal(), "409 conflict");
+    assert!((2..=4).contains(&looks.load(Relaxed)), "{looks:?} looks at two copies");
+}
+
+#[tokio::test]
+async fn a_witness_that_a_restore_gave_up_is_taken_again_before_anybody_misses_it() {
+    let service = &Service::start(NO_WORKERS).await;
+    let stores = &service.stores();
+    service.submit(0, 0).await.unwrap();
+    run(service, stores, 0, "backup --out backup").await;
+    service.submit(1, 1).await.unwrap();
+    lose_the_bucket(service);
+    run(service, stores, 0, "restore --replace --accept-loss --from backup").await;
+    service.cluster.coordinators[0].process.restart().unwrap();
+    assert_eq!(code(service.submit(1, 11).await), ErrorCode::Conflict, "another statement");
+    for batch in [0, 1, 1] {
+        service.submit(batch, batch).await.unwrap();
+    }
+    service.cluster.fleet.add(vec![Role::Worker]).unwrap();
+    for (batch, tries) in [(0, 1), (1, 2)] {
+        let job = service.settled(batch).await;
+        assert_eq!((job.state, job.tries), (JobState::Published, tries), "{job:?}");
+    }
+}
+
+#[tokio::test]
+async fn what_a_refused_restore_copied_never_passes_for_another_historys_archive() {
+    let service = &Service::start(Shape { flags: "--recent-batches 1", ..NO_WORKERS }).await;
+    let (stores, process) = (&service.stores(), &service.cluster.coordinators[0].process);
+    let lose_both = || {
+        lose_all_records(service);
+        lose_the_bucket(service);
+    };
+    run(service, stores, 0, "backup --out monday").await;
+    for batch in 0..4 {
+        service.alice.skip(batch).await.unwrap();
+    }
+    service.await_archive(&key::job("alice", 2)).await;
+    run(service, stores, 0, "backup --out tuesday").await;
+    lose_both();
+    run(service, stores, 0, "restore --replace --accept-loss --from monday").await;
+    process.restart().unwrap();
+    service.submit(0, 0).await.unwrap();
+    run(service, stores, 0, "backup --out wednesday").await;
+    lose_both();
+
+    // Each of the later two went on from the first.
+    for day in ["tuesday", "monday", "tuesday"] {
+        run(service, stores, 1, &format!("restore --replace --from {day}")).await;
+    }
+    let right = service.folder.path("wednesday");
+    let restore = ["restore", "--replace", "--accept-loss", "--from", right.to_str().unwrap()];
+    let mixed = run_on(stores, &restore).await;
+    assert!(String::from_utf8_lossy(&mixed.stderr).contains("another history"), "{mixed:?}");
+    lose_the_bucket(service);
+    assert!(run_on(stores, &restore).await.status.success());
+    process.restart().unwrap();
+    service.cluster.fleet.add(vec![Role::Worker]).unwrap();
+    service.proved(0, 0).await;
+}
+
+/// The record is as a spanned batch of that statement leaves it.
+#[tokio::test]
+async fn a_restore_gives_a_statement_the_proof_that_any_of_its_batches_has() {
+    let service = &Service::start(Shape { flags: "--recent-batches 1", ..SMALL }).await;
+    let stores = &service.stores();
+    service.submit(0, 0).await.unwrap();
+    let record = key::statement("alice", service.settled(0).await.statement.unwrap());
+    for batch in 1..4 {
+        service.alice.skip(batch).await.unwrap();
+        service.await_archive(&key::job("alice", batch - 1)).await;
+    }
+    run(service, stores, 0, "backup --out backup").await;
+    let copied = Blobs::in_folder(service.folder.path("backup")).unwrap();
+    let archive =
+        Archive::new(copied.clone(), backup::owner(&copied).await.unwrap().unwrap(), worth);
+    archive.replace(&record, &encode(&Stored::NO_PROOF)).await.unwrap();
+    service.cluster.fleet.workers().iter().for_each(|worker| worker.process.kill());
+    lose_the_bucket(service);
+    run(service, stores, 0, "restore --replace --accept-loss --from backup").await;
+    service.cluster.coordinators[0].process.restart().unwrap();
+    assert_eq!(service.submit(4, 0).await.unwrap().state, JobState::Published);
 }

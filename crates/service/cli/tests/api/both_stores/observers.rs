@@ -1,6 +1,7 @@
 //! Whoever has seen the service, or its newer state, is enough. All options are the defaults.
 
 use std::fs;
+use std::process::Command;
 use std::time::Duration;
 
 use shardproof_client::Client;
@@ -253,6 +254,35 @@ async fn a_client_stops_another_services_backup_that_a_new_machine_has_restored(
     assert_eq!(restore("--accept-loss").await, 200, "the operator may have meant it");
     assert_eq!(anew("--rehearsal", &wrong).await, 200);
     assert_eq!(anew("--replace", &right).await, 200);
+}
+
+/// Its records name no receipt key, but its receipts do.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn so_it_does_an_earlier_versions_backup_unless_that_has_its_receipt_key() {
+    let service = Service::start(Shape { workers: 0, ..SMALL }).await;
+    let stored = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../tests/stored/format-8.tar.gz");
+    let mut tar = Command::new("tar");
+    let tar = tar.args(["xzof", stored, "backup"]).current_dir(service.folder.path(""));
+    assert!(tar.status().unwrap().success());
+    let process = &service.cluster.coordinators[0].process;
+    let answer_after_a_restore = async || {
+        let former = token(&service).await;
+        process.kill();
+        lose_disk(&service, 0);
+        service.folder.run(0, "restore --dir cluster/coordinator-0 --replace --from backup");
+        process.restart().unwrap();
+        newcomer(&service).circuits().await.unwrap();
+        show(&service, &former).await
+    };
+    assert_eq!(answer_after_a_restore().await, 503);
+
+    process.kill();
+    lose_disk(&service, 0);
+    let key = service.folder.path("backup").join(RECEIPT_KEY);
+    fs::copy(key, service.cluster.credentials.file(RECEIPT_KEY)).unwrap();
+    start_with_found(&service, 0);
+    newcomer(&service).skip(0).await.unwrap();
+    assert_eq!(answer_after_a_restore().await, 200, "that one was founded by mistake");
 }
 
 #[tokio::test]

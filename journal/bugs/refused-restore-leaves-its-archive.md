@@ -1,0 +1,22 @@
+# A refused restore's archive was published over the right backup's jobs
+
+**Found by.** An independent test of the operator's tools.
+
+**How it showed.** Both stores were lost. A restore from a backup of an abandoned history exited with 1. The operator then restored the right backup, and a batch that it had acknowledged was published with the other history's statement.
+
+**Cause.** A restore copies blobs before it knows whether it will go on. The next took the archive that it had left for the bucket's own, and caught up with it.
+
+**Options.**
+
+| option | why not, or why |
+|---|---|
+| Copy the archive only after the verdict | The verdict depends on what the bucket then has. A restore that is killed would still leave it. |
+| Compare the archived statement with the live job's | A tenant may have cancelled and replaced that job. |
+| Delete what the other restore copied | A late delete could take a record of the right backup, and the archive may be the bucket's own in part. |
+| **Refuse a backup of another history** | Chosen. A bucket with another history's final records was refused already. |
+
+**Fix.** Unless the bucket is in step with the records, a restore first adds its backup's past to its claim, in the folder `restoring`. A later restore exits with 2 if neither backup came from the other. Trying an earlier or a later backup of one history works as before. A restore that finishes deletes the folder, as it always did.
+
+**Cost.** One listing and one small write. After such a mistake the operator must empty the bucket. An earlier version's unfinished restore names no history, and still goes unnoticed.
+
+**Test.** `what_a_refused_restore_copied_never_passes_for_another_historys_archive`, in `api/backup/lost_bucket.rs`.
