@@ -17,6 +17,20 @@ At first a backup left those records out. `backup` and `restore` now make them f
 
 **Test.** `a_batch_that_repeats_a_statement_is_a_span_by_itself`.
 
+## A repeat that replaces a batch
+
+**Found by.** An independent test that held `span`'s call back.
+
+**How it showed.** A batch was cancelled, and replaced by a repeat, after `span` had read its range. The span took it.
+
+**Cause.** Only the advice looked for repeats, and the call names only numbers. A larger batch could likewise make a span too large to post.
+
+**Fix.** If any batch of the range has had several tries, a repeat or an excess is a `conflict`, and `span` reads again. Refusing every repeat would stall dd873cc's `span`, which chooses its own ranges.
+
+**Cost.** That `span` stalls on a range with both, until it is upgraded.
+
+**Test.** `even_if_it_replaces_a_batch_while_the_call_for_the_span_is_on_its_way`.
+
 ## What format 8 archived
 
 A statement that format 8 spanned and archived has no such record, so its repeat went unnoticed after the upgrade.
@@ -52,4 +66,4 @@ A repeat is missed if both copies of its statement's record are gone, and the jo
 If the job is given up and its span is lost too, nothing is left to compare with. The only safe rule would be spans of one batch for good, which we rejected: one lost record would end a tenant's savings.
 If the job survives, the leader would have to read the whole archive to learn that a record is missing. `restore --from` does read it, and makes the record again.
 
-`a_repeat_is_a_span_by_itself_though_the_archive_has_lost_its_statement_for_good` is expected to fail.
+The relay [gets past such a span](lost-batches-stop-a-relay-of-spans.md) if its batches have their own proofs. `a_repeat_is_a_span_by_itself_though_the_archive_has_lost_its_statement_for_good` is expected to fail.

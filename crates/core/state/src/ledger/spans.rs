@@ -145,7 +145,7 @@ impl Ledger {
         for batch in first..=last {
             parts.push(self.next_part(name, batch, &parts)?);
         }
-        Ok(parts)
+        self.check_replaced(name, first, &parts).and(Ok(parts))
     }
 
     /// Records the plan of a span of several batches. Its upload is opened afterwards.

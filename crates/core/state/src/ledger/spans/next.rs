@@ -107,6 +107,26 @@ impl Ledger {
         }
     }
 
+    /// A call names only numbers, so a batch may have been replaced since its caller was shown them.
+    /// Such a span must still be one that a relay can post.
+    pub(super) fn check_replaced(
+        &self,
+        name: &str,
+        first: u64,
+        parts: &[KeptRecord],
+    ) -> Result<(), ApiError> {
+        let tenant = &self.tenants[name];
+        let mut jobs = tenant.jobs.range(first..first + parts.len() as u64);
+        if parts.len() < 2 || jobs.all(|(_, job)| job.runs <= 1) {
+            return Ok(());
+        }
+        let has_repeat = (first..).zip(parts).any(|(at, it)| tenant.is_repeat(at, it.statement));
+        if has_repeat || witnesses_of(parts) > self.span_room(name, &parts[0])?.postable {
+            return Err(out_of_date("a batch was sent again, and the span must now end earlier"));
+        }
+        Ok(())
+    }
+
     fn span_room(&self, name: &str, part: &KeptRecord) -> Result<SpanRoom, ApiError> {
         self.circuit(name, part.statement.circuit)?;
         let known = self.known(name, part.statement.circuit).expect("it has a key");

@@ -155,6 +155,17 @@ async fn a_batch_that_repeats_a_statement_is_a_span_by_itself() {
     assert_eq!(service.submit(14, 2).await.unwrap().state, JobState::Published);
 }
 
+#[tokio::test]
+async fn even_if_it_replaces_a_batch_while_the_call_for_the_span_is_on_its_way() {
+    let service = Service::spanning(Shape { workers: 0, ..SHAPE }, SpanMode::Only).await;
+    service.submit_each(0..3).await;
+    service.alice.cancel(1).await.unwrap();
+    service.submit(1, 2).await.unwrap();
+    let submit = async |last| service.alice.submit_span(0, SpanRange { first: 0, last }).await;
+    assert_eq!(code(submit(2).await), ErrorCode::Conflict);
+    submit(1).await.unwrap();
+}
+
 /// Makes every blob unreadable of the uploads that `work` adds, also to a leader that has read it.
 async fn spoil_uploads_of(service: &Service, work: impl Future<Output = ()>) {
     let list = |folder: &PathBuf| {
