@@ -1,6 +1,6 @@
 //! What `--from` means among spans, whose numbers a restore may give to other batches.
 //!
-//! A registry has no root that would show that. So the number holds while the span before it stays the same.
+//! The number holds while the span before it stays the same.
 
 use shardproof_circuit::Digest;
 use shardproof_client::Client;
@@ -28,6 +28,11 @@ impl Anchor {
         let now = match spans.status(self.span).await {
             Ok(job) if matches!(job.state, JobState::Published | JobState::Skipped) => {
                 Some(job.statement)
+            }
+            // A span that was given up keeps its number.
+            Err(error) if error.code() == Some(ErrorCode::Conflict) => {
+                self.is_checked = true;
+                return false;
             }
             Err(error) if error.code() != Some(ErrorCode::NotFound) => return false,
             _ => None,

@@ -13,6 +13,7 @@ mod fees;
 mod queue;
 mod recut;
 mod relay;
+mod salvage;
 mod signer;
 mod thrift;
 

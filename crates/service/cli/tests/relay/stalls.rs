@@ -1,6 +1,7 @@
 //! What must not stall the relay: limits of its node, a chain that stands still, and lost batches.
 
 mod lagging;
+mod lost_spans;
 mod spans;
 
 use serde_json::{Value, json};

@@ -15,6 +15,9 @@ async fn prove(rig: &Rig, spans: &[&[u64]]) {
         }
         let range = SpanRange { first, last: batches.start - 1 };
         rig.client.wait(range.last).await.unwrap();
+        if span + 1 < rig.client.spanning().await.unwrap().next_span {
+            continue;
+        }
         eventually("the span is taken", async || rig.client.submit_span(span, range).await.is_ok())
             .await;
         rig.client.spans().wait(span).await.unwrap();
@@ -58,6 +61,22 @@ async fn a_start_that_was_shortened_goes_on_after_a_restore_has_cut_the_spans_an
     rig.run(0, "--spans --from 2 --at 2 --until 3").await;
     rig.run(0, "--spans --from 1 --at 1 --until 4").await;
     rig.expect(&[0, 1, 2, 3]).await;
+}
+
+#[tokio::test]
+async fn so_does_a_running_relay_whose_two_numbers_differ() {
+    let rig = Rig::start().await;
+    prove(&rig, &[&[0], &[0]]).await;
+    rig.maintain("backup --out").await;
+    prove(&rig, &[&[0], &[0], &[1], &[2], &[3]]).await;
+    rig.run(0, "--spans --until 3").await;
+    let relay = rig.relay("relay", 1, "--spans --confirmations 1 --from 4 --at 3");
+    eventually("it has begun", async || said(&relay).contains("span 4 accepted")).await;
+    relay.freeze();
+    restore(&rig).await;
+    prove(&rig, &[&[0], &[0], &[1, 2, 3], &[4], &[5]]).await;
+    relay.thaw();
+    rig.expect(&[0, 1, 2, 3, 4, 5]).await;
 }
 
 /// A registry gets `count` statements from a relay of spans that outlives a restore to after span 0.
