@@ -13,7 +13,8 @@ At first a backup left those records out. `backup` and `restore` now make them f
 
 **Cost.** One more field in format 9, and two more small blobs for each spanned batch. A tenant whose batches all have one statement gets spans of one batch under `--only` too.
 
-**What is left.** A tenant that names a span's batches itself may still include a repeat.
+**What is left.** A tenant that names a span's batches itself may still include a repeat, and so does dd873cc's `span`. `or_if_the_caller_does_not_heed_where_the_next_span_should_end` is expected to fail.
+The service can only take such a range or refuse it, and that `span` would ask for a refused one for ever. So a refusal would stop the spans of every such tenant, even one with a registry, which a repeat does not harm. We did not build it. A rollup's relay now gets past the span, once its new batches have proofs of their own.
 
 **Test.** `a_batch_that_repeats_a_statement_is_a_span_by_itself`.
 
