@@ -11,8 +11,8 @@
 | the queue is cleared in | seeds | least | mean | most |
 |---:|---|---:|---:|---:|
 | 30 s | 0 to 11 | 16.9 s | 23.8 s | 33.5 s |
-| **15 s** | 0 to 11 | 18.9 s | 22.6 s | 25.3 s |
-| **15 s** | 12 to 23, after we chose | 21.0 s | 23.7 s | 28.7 s |
+| **15 s** | 0 to 11 | 18.9 s | 22.8 s | 25.3 s |
+| **15 s** | 12 to 23, after we chose | 21.0 s | 23.8 s | 28.7 s |
 
 That shortens the tail, and is no bound. We also let a cell ask for ten times its busy cores, in place of 2.5. Alone that left seed 8 at 32.5 s, and with 15 s it added nothing there. Not kept.
 
