@@ -80,6 +80,22 @@ fn a_key_that_is_convicted_of_a_lost_lie_loses_its_earlier_answers_too() {
     assert_eq!((bench.rewinds(), bench.convicts), (vec![0], [address(1)].into()));
 }
 
+/// The next attempt has other challenges there, and a line that cannot be sampled is not paid.
+#[test]
+fn the_honest_answers_that_were_lost_beside_that_lie_can_still_be_sampled() {
+    let mut bench = Bench { lifetime: 4, loses_bodies: true, ..Bench::new() };
+    let script = |turn: &Turn| match (turn.life, turn.barrier, turn.chunk) {
+        (0, 0, 2) | (0, 3, 5) => (1, Says::Garbage),
+        _ => (HONEST, Says::Truth),
+    };
+    bench.run(script).unwrap();
+    let (journal, queries) = (bench.journal(), bench.journal().queries(&bench.assignment));
+    let mut lost = journal.lines(true);
+    lost.retain(|line| line.worker == address(HONEST) && line.lost.is_some());
+    let known = lost.iter().filter_map(|line| line.request(&bench.assignment, &queries));
+    assert_eq!([lost.len(), known.count()], [CHUNKS as usize - 1; 2]);
+}
+
 #[test]
 fn whoever_gives_a_lost_answer_again_has_a_line_beside_its_first_signers() {
     let mut bench = Bench { lifetime: 2, loses_bodies: true, ..Bench::new() };
