@@ -645,7 +645,9 @@ class Record:
             # A new leader forgets a drain. No other fault excuses anything.
             led_until = {cell: t1 for cell, t0, t1 in terms if t0 < call["t0"] < t1}
             end = min(call["t0"] + call["seconds"], *(led_until.get(cell, 0) for cell in self.cells))
-            if self.calm(call["t0"], call["t0"] + call["seconds"]) > call["seconds"] - 0.001:
+            # A leader that is short of CPU hands over with no fault.
+            has_successor = any(cell in led_until and call["t0"] < t0 < call["t0"] + call["seconds"] for cell, t0, _ in terms)
+            if not has_successor and self.calm(call["t0"], call["t0"] + call["seconds"]) > call["seconds"] - 0.001:
                 end = call["t0"] + call["seconds"]
             view.count("P104", call["n"], self.has_new_job(call["t1"], end))
             for event in self.logs.get(call["worker"], ()):
