@@ -3,11 +3,12 @@
 use std::fs;
 use std::net::TcpStream;
 use std::os::unix::fs::PermissionsExt;
+use std::process::Command;
 
 use shardproof_lab::stores::{Member, Stores};
 use shardproof_store::Error;
 
-use crate::{cluster, contents, eventually, raw, record, records};
+use crate::{cluster, contents, etcdctl, eventually, put, raw, record, records};
 
 fn has_said(member: &Member, words: &str) -> bool {
     fs::read_to_string(member.process().log()).unwrap().contains(words)
@@ -85,6 +86,32 @@ async fn a_node_that_is_catching_up_makes_no_majority_for_our_only_endpoint() {
     }
     stores.garage[2].restart().unwrap();
     eventually("it is served", async || raw(&only, "blob").await.is_ok()).await;
+}
+
+/// These are the steps of docs/stores.md.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn etcd_is_rebuilt_from_its_last_disk() {
+    let (dir, stores) = cluster().await;
+    let (metadata, survivor) = (stores.config().open().await.unwrap().0, &stores.etcd[0]);
+    let term = metadata.lead("a").await.unwrap();
+    term.commit(vec![put("k", "v")]).await.unwrap();
+    term.resign().await;
+    assert!(etcdctl(&stores, &["get", "any"]).await.status.success(), "the survivor is up to date");
+    stores.etcd[1..].iter().for_each(|member| member.wipe().unwrap());
+    survivor.process().terminate();
+    eventually("it stops", async || !survivor.process().is_running()).await;
+
+    let manual = include_str!("../../../../../docs/stores.md");
+    let save = manual.split('`').find(|it| it.ends_with("> SNAPSHOT")).unwrap();
+    let save = save.replace("DIR", survivor.disk().to_str().unwrap());
+    assert!(
+        Command::new("sh").args(["-c", &save]).current_dir(dir.path()).status().unwrap().success()
+    );
+    let snapshot = dir.path().join("SNAPSHOT");
+    fs::rename(survivor.disk(), survivor.disk().with_extension("aside")).unwrap();
+    stores.etcd.iter().for_each(|member| member.restore(&snapshot).unwrap());
+    stores.ready().await.unwrap();
+    assert_eq!(records(&stores.config()).await, [record("k", "v")]);
 }
 
 /// A machine that is rolled back with its memory votes at once on its old disk, as after `resume`.
