@@ -10,4 +10,4 @@
 
 **Cost.** While the bucket takes no mark, the call is refused once any of them has changed.
 
-**Tests.** `no_span_is_shown_until_a_mark_holds_it`, and `nor_is_the_record_of_how_far_they_have_come`, which changes only that record.
+**Tests.** `no_span_is_shown_until_a_mark_holds_it`, and `nor_is_the_record_of_how_far_they_have_come`, which changes only that record. The second fails without the fix.
