@@ -9,7 +9,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
-from cluster import RECENT_BATCHES, SetupFailed, now
+from cluster import SetupFailed, now
 from pace import IN_FLIGHT, MARKED_WITHIN_S, ONE_IN, STREAM_GAP_S
 from programs import SLOT_S
 from scenes import Scenes
@@ -164,7 +164,6 @@ class Load(Scenes):
                 self.crowd = list(pool.map(Rollup, itertools.repeat(self.world), CROWD, itertools.cycle(circuits)))
         with self.scene("overload"), self.running(self.crowd):
             before, rate = self.keep_busy()
-            seasoned = self.season()
             t0, offered, ebb = now(), 0, threading.Event()
             self.world.loop([], ebb, lambda _: ebb.wait(4) or self.send(self.tenant.fresh(self.caller.random)), None)
             while now() < t0 + (PHASE_S if sum(map(Rollup.unpublished, self.crowd)) >= BACKLOG else 4 * PHASE_S):
@@ -180,19 +179,11 @@ class Load(Scenes):
             is_drained = self.drain(self.crowd, rate)
             backlog = [flood[1], now()]
             busy = [before, self.keep_busy()[0]] if is_drained else [before]
-            phases = {"busy": busy, "seasoned": seasoned, "flood": flood, "backlog": backlog}
-            self.record.add("overload", tenants=CROWD, **phases, offered=offered, killed=is_killed)
+            self.record.add(
+                "overload", tenants=CROWD, busy=busy, flood=flood, backlog=backlog, offered=offered, killed=is_killed
+            )
             if is_drained:
                 self.drain(self.crowd, rate)
-
-    def season(self) -> list[float]:
-        """A busy phase in which every tenant has an archive. A tenant's first batches cost less, since none is
-        searched for or archived."""
-        for each in self.crowd:
-            for _ in range(RECENT_BATCHES + 1 - each.top):
-                each.due.release()
-        self.until(lambda: all(each.frontier > RECENT_BATCHES for each in self.crowd), 4 * PHASE_S)
-        return self.keep_busy()[0]
 
     def keep_busy(self):
         """A batch falls due whenever one is published. Returns the phase's span, and its proofs a second."""

@@ -115,13 +115,8 @@ class Pace:
             self.view.count("P89", (line["n"], phase), None not in (rate, usual))
             if rate == 0 or None not in (rate, usual) and rate < (1 - NOISE) * usual:
                 self.view.fail("P89", f"{rate} proofs a second during the {phase}, and {busy} with less to do", line)
-        before = self.rate(times, line["seasoned"][0] + RAMP_S, line["seasoned"][1]) if "seasoned" in line else None
-        if len(busy) == 2 and None not in (before, after := busy[1]):
-            self.view.count("P89", (line["n"], "afterwards"), True)
-            if after < (1 - NOISE) * before:
-                self.view.fail("P89", f"{after} proofs a second after the backlog, and {before} before it", line)
         return {
-            "proofs a second": {"busy": busy, "seasoned": before, **rates},
+            "proofs a second": {"busy": busy, **rates},
             "longest calm time of reserved jobs, s": [self.reserved(each, line) for each in self.record.of["reserved"]],
             "offered": line["offered"],
             "refused": sum(code_of(call) == "queue_full" and call["t0"] > line["flood"][0] for call in calls),

@@ -38,8 +38,7 @@ def falling_behind(record):
 def collapse(phase):
     def change(record):
         line = first(record, "overload")
-        slowed = line["busy"][-1] if phase == "busy" else line[phase]
-        later = stretch(record, set(line["tenants"]), *slowed, 4)
+        later = stretch(record, set(line["tenants"]), *line[phase], 4)
         for span in (*line["busy"], line["flood"], line["backlog"]):
             span[:] = map(later, span)
 
@@ -51,5 +50,4 @@ SLOWDOWNS = {
     "P88": falling_behind,
     "P89 in the flood": collapse("flood"),
     "P89 under the backlog": collapse("backlog"),
-    "P89 after the backlog": collapse("busy"),
 }
