@@ -10,6 +10,8 @@ We first blamed [a spare](spare-hides-a-lost-slice.md). That fix left the seed's
 
 **Fix.** A simulated worker whose read of the bucket fails gets what its coordinator holds in memory. The service is unchanged, and so are the simulator's faults, limits and checks. The seed's last request is now at 31 s.
 
+An independent check of this change found that a real gateway [did not always do so](gateway-prefers-a-damaged-file.md). It does now.
+
 **Cost.** Damage fails slightly fewer jobs: 44 for 51, in seeds 0 to 499.
 
 **Test.** `so_does_one_whose_destroyed_pack_is_still_in_the_leaders_memory`, among the simulator's seeds.

@@ -90,7 +90,9 @@ impl Relay {
     async fn open(&self, store: &Blobs, source: &Source) -> anyhow::Result<(Arc<File>, u64)> {
         let spilled = || self.spilled.lock().expect("no holder panics");
         let at_hand = || {
-            let own = store.local_file(&source.key).map(|(file, start)| (Arc::new(file), start));
+            // The leader reads what it holds from memory, and would never notice a damaged file.
+            let own = store.local_file(&source.key).filter(|_| store.held(&source.key).is_none());
+            let own = own.map(|(file, start)| (Arc::new(file), start));
             own.or_else(|| Some((spilled().get(&source.digest)?.upgrade()?, 0)))
         };
         if let Some(found) = at_hand() {
@@ -200,6 +202,21 @@ mod tests {
         ended.cancel();
         tokio::task::yield_now().await;
         assert!(pieces(&mut stalled[1]).await < 8, "a transfer ends with its session");
+    }
+
+    #[tokio::test]
+    async fn a_slice_that_is_held_is_served_whole_though_its_file_is_damaged() {
+        let (folder, slice) = (tempfile::tempdir().unwrap(), vec![0; 8 * PIECE_BYTES as usize]);
+        let blobs = Blobs::in_folder(folder.path().into()).unwrap();
+        blobs.put("pack", vec![1; slice.len()].into()).await.unwrap();
+        blobs.hold("pack", slice.clone().into());
+        let mut grant = relay_of_eight_pieces().await.1(&CancellationToken::new());
+        grant.source.key = shardproof_store::part_key("pack", 0..grant.source.bytes);
+        let (mut pieces, mut served) = (Relay::new(blobs.clone(), blobs).start(grant), Vec::new());
+        while let Some(piece) = pieces.recv().await {
+            served.extend(piece.unwrap().data);
+        }
+        assert!(served == slice);
     }
 
     #[tokio::test]

@@ -1,0 +1,13 @@
+# The gateway served a damaged file in place of a slice in memory
+
+**Found by.** An independent check of [a change to the simulator](simulated-workers-miss-held-slices.md), by reading.
+
+**How it shows.** With embedded stores, a light upload's pack is damaged on disk while the leader still holds it. A worker that asks for a slice of over 128 KiB gets the damaged bytes, each time. The leader's check of the inputs passes, so the job does not fail, and [the leader computes that chunk](spare-hides-a-lost-slice.md).
+
+**Cause.** The relay took the store's own file before memory. Every other read takes memory first.
+
+**Fix.** It passes over the file of a slice that is held.
+
+**Cost.** With embedded stores, such a slice goes through a temporary file, as it does with S3.
+
+**Test.** `a_slice_that_is_held_is_served_whole_though_its_file_is_damaged`, in the gateway's `relay.rs`.
