@@ -3,6 +3,7 @@
 mod bad_nodes;
 mod contract;
 mod faults;
+mod many_keys;
 #[path = "../common/node.rs"]
 mod node;
 mod owners;

@@ -103,14 +103,14 @@ pub async fn run(config: Config, listener: TcpListener) -> Result<Infallible> {
     market.books.set_off(paid, settled)?;
     tracing::info!(tickets = %market.config.key.address(), %payer, "market started");
     let server = tokio::spawn(axum::serve(listener, http::routes(market.clone())).into_future());
-    let (mut doorman, mut is_partial) = (Doorman::new(&market), false);
+    let (mut doorman, mut rest) = (Doorman::new(&market), None);
     tokio::select! {
         never = repeat("reading the contract", period, async || market.watch().await) => Ok(never),
         never = repeat("revoking", period, async || doorman.revoke().await) => Ok(never),
         never = repeat("penalizing", period, async || market.penalize().await) => Ok(never),
         never = repeat("keeping the books", period, async || market.books.mend()) => Ok(never),
         never = market.read_receipts() => Ok(never),
-        never = repeat("paying", period, async || market.pay(&mut is_partial).await) => Ok(never),
+        never = repeat("paying", period, async || market.pay(&mut rest).await) => Ok(never),
         ended = server => Err(anyhow::anyhow!("the counter has stopped: {ended:?}")),
     }
 }

@@ -5,8 +5,8 @@ use std::convert::Infallible;
 
 use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
-use shardproof_protocol::Tally;
 use shardproof_protocol::api::{ErrorCode, MAX_CELLS};
+use shardproof_protocol::{Address, Tally};
 
 use super::{Config, Market, View, locked, prices::Prices};
 use crate::duty::repeat;
@@ -73,9 +73,9 @@ impl Market {
     }
 
     /// All that a post says follows from the view's block, and it takes that block's nonce. So none is
-    /// funded twice, though the node is behind or an earlier post was under way. The rest of a post that
-    /// `is_partial` is due at once.
-    pub(super) async fn pay(&self, is_partial: &mut bool) -> Result<()> {
+    /// funded twice, though the node is behind or an earlier post was under way. The keys from `rest` on did
+    /// not fit in the last post, and only they are due at once.
+    pub(super) async fn pay(&self, rest: &mut Option<Address>) -> Result<()> {
         let (Config { contract, price, pay_every, .. }, view) = (&self.config, self.view());
         let last = &view.payroll;
         if self.must_rebuild(&view)? {
@@ -90,7 +90,7 @@ impl Market {
             return if view.sheet.is_some() { Ok(()) } else { self.books.keep(&sheet) };
         }
         let due = last.postedAt.saturating_add(pay_every.as_secs());
-        if root.is_zero() || view.block.time.max(unix_seconds()) < due && !*is_partial {
+        if root.is_zero() || view.block.time.max(unix_seconds()) < due && rest.is_none() {
             return Ok(());
         }
         let postscript = self.books.prices(*price)?.postscript();
@@ -100,7 +100,7 @@ impl Market {
         }
         match self.terms.is_first_version {
             true => self.post_root(&view, sheet, &postscript).await?,
-            false => *is_partial = self.post_sums(&view, sheet.earned, &postscript).await?,
+            false => *rest = self.post_sums(&view, sheet.earned, *rest, &postscript).await?,
         }
         self.books.agree(last.postedAt)
     }

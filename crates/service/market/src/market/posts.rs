@@ -17,26 +17,29 @@ const READS_AT_ONCE: usize = 16;
 const KEYS_IN_A_POST: usize = 400;
 
 impl Market {
-    /// Returns whether some keys are left for another post.
+    /// Raises the sums of the keys `from` that one on, as many as fit. Returns the first key that is
+    /// left for another post.
     pub(super) async fn post_sums(
         &self,
         view: &View,
         mut earned: Earned,
+        from: Option<Address>,
         postscript: &[u8],
-    ) -> Result<bool> {
+    ) -> Result<Option<Address>> {
         let last = |worker| view.sheet.as_ref().and_then(|sheet| sheet.earned.get(worker));
         let changed = earned.iter().filter(|&(worker, sum)| last(worker) != Some(sum));
         let call = |worker| calls::earnedCall { worker };
         let mut before = self.read_each(view, changed.map(|it| *it.0).collect(), call).await?;
         before.retain(|(worker, sum)| *sum < earned[worker]);
-        let is_partial = before.len() > KEYS_IN_A_POST;
+        earned.extend(before.extract_if(.., |it| Some(it.0) < from));
+        let rest = before.get(KEYS_IN_A_POST).map(|it| it.0);
         earned.extend(before.drain(before.len().min(KEYS_IN_A_POST)..));
         let rise: U256 = before.iter().map(|(worker, sum)| earned[worker] - sum).sum();
         let (keys, sums) = before.iter().map(|(it, _)| (Account::from(it.0), earned[it])).unzip();
         let sheet = Sheet::new(earned);
         let call = calls::postCall { root: sheet.root(), price: self.config.price, keys, sums };
         self.post(view, &sheet, (call, postscript), view.payroll.allEarned + rise).await?;
-        Ok(is_partial)
+        Ok(rest)
     }
 
     /// For the contract's first version.
