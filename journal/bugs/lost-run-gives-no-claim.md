@@ -31,7 +31,7 @@ Any verdict on it voids the claim. The restore may have lost that too, so a rece
 No rule can do more. Take two lost runs whose tenant never sends the witness again, one with true commitments and one with random points. Both leave the same stores, and notes that differ in nothing that can be checked. A rule that pays the first, as it must, pays the second.
 Only a replay before each `accepted` note would tell them apart, and the leader would then compute every proof itself.
 
-Notes of 80150ee have no costs, so their lost runs are still paid by hand. If the restored leader's clock is behind by more than the outage took, the last answers are not covered.
+Notes of 80150ee have no costs, so their lost runs are still paid by hand. If the restored leader's clock is behind, the worker [asks again](closed-note-from-a-slow-clock.md).
 
 **Cost.** About 150 bytes in each `accepted` note, and one call for each open run when a worker joins. A worker of 80150ee would drop `terms` as it stores a note, and so break the signature. It is sent none.
 

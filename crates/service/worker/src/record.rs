@@ -32,7 +32,7 @@ const MOST_AWAITED: usize = 16_384;
 const MOST_CLOSED: usize = 1024;
 /// A run's first note comes within a second of its first record, so older runs will get none.
 const MOST_UNNOTED: usize = 16;
-/// After a restore, payslips are looked for in so much of the record's end. That has about as many runs.
+/// After a restore, notes are looked for in so much of the record's end. That has about as many runs.
 const PAYSLIP_BYTES: u64 = 64 << 20;
 
 /// One line of the record.
@@ -100,8 +100,10 @@ pub(crate) struct Record {
     cell: u32,
     /// The latest runs that it has answered for there, and has had no note of.
     unnoted: VecDeque<Id>,
-    /// When each awaited run's last answers were accepted, by its leader's clock.
+    /// The latest time at which a leader, by its own clock, accepted answers of each awaited run.
     accepted_at: BTreeMap<Id, u64>,
+    /// The awaited runs whose times are still only in the file.
+    unread: BTreeSet<Id>,
     writer: Writer,
 }
 
@@ -125,9 +127,11 @@ fn notes(entries: Vec<Entry>) -> impl Iterator<Item = Note> {
     entries.into_iter().filter_map(|it| if let Entry::Note(it) = it { Some(it.note) } else { None })
 }
 
-fn accepted_at(Note { job, says, terms, .. }: &Note) -> Option<(Id, u64)> {
-    let terms = terms.as_ref().filter(|_| matches!(says, Says::Accepted(_)))?;
-    Some((job.run, terms.stamp.at))
+fn note_acceptance(latest: &mut BTreeMap<Id, u64>, Note { job, says, terms, .. }: &Note) {
+    if let (Says::Accepted(_), Some(terms)) = (says, terms) {
+        let at = latest.entry(job.run).or_default();
+        *at = terms.stamp.at.max(*at);
+    }
 }
 
 impl Record {
@@ -148,12 +152,22 @@ impl Record {
             let place = Cursor { next_receipt, history, awaited: Vec::new() };
             (cell, Account { place, awaited, unasked: None })
         };
-        let accounts = (0..MAX_CELLS).map(account).collect();
-        let accepted_at = notes(tail).filter_map(|note| accepted_at(&note)).collect();
-        let (writer, (answered, calculated, cell, unnoted)) =
+        let accounts: BTreeMap<_, _> = (0..MAX_CELLS).map(account).collect();
+        let awaited = accounts.values().flat_map(|it| &it.awaited);
+        let unread = awaited.filter(|it| it.1.is_none()).map(|it| it.0).collect();
+        let (writer, (answered, calculated, cell, unnoted, accepted_at)) =
             (Writer::new(path.clone()), Default::default());
-        let record =
-            Self { path, accounts, answered, calculated, cell, unnoted, accepted_at, writer };
+        let record = Self {
+            path,
+            accounts,
+            answered,
+            calculated,
+            cell,
+            unnoted,
+            accepted_at,
+            unread,
+            writer,
+        };
         record.save_place(0);
         record
     }
@@ -223,6 +237,11 @@ impl Record {
         let kept = kept.filter(|_| history != self.account(cell).place.history);
         let in_doubt = kept.map(|kept| self.reopen(cell, kept)).filter(|runs| !runs.is_empty());
         let before = self.account(cell).awaited.clone();
+        let closes =
+            |it: &Note| matches!(it.says, Says::Closed(_)) && self.unread.contains(&it.job.run);
+        if notes.iter().any(|it| closes(&it.note)) {
+            self.read_acceptances();
+        }
         self.track(cell, notes.iter().map(|it| &it.note), history[..].try_into().ok().map(Id));
         let has_changed = in_doubt.is_some() || self.account(cell).awaited != before;
         let answered =
@@ -266,10 +285,18 @@ impl Record {
         runs.into_iter().collect()
     }
 
+    /// Once at most, and only if a run from before the worker's start is closed.
+    fn read_acceptances(&mut self) {
+        let runs = take(&mut self.unread);
+        let all = notes(read_record(&self.path, PAYSLIP_BYTES).unwrap_or_default());
+        all.filter(|it| runs.contains(&it.job.run))
+            .for_each(|it| note_acceptance(&mut self.accepted_at, &it));
+    }
+
     fn track<'a>(&mut self, cell: u32, notes: impl Iterator<Item = &'a Note>, history: Option<Id>) {
         let Account { awaited, unasked, .. } = self.accounts.entry(cell).or_default();
         for note @ Note { job, says, .. } in notes {
-            self.accepted_at.extend(accepted_at(note));
+            note_acceptance(&mut self.accepted_at, note);
             self.unnoted.retain(|run| *run != job.run);
             match (says, awaited.iter().position(|it| it.0 == job.run)) {
                 (Says::Accepted(_), None) => awaited.push_back((job.run, None)),
@@ -362,6 +389,39 @@ mod tests {
                 Closed { stamp: Stamp { at, ..Stamp::default() }, receipts: 0, last: None };
             record.add(0, mail(Says::Closed(closed), 0));
             assert_eq!([later.try_recv().iter().len(), record.debtors().len()], [inquiries; 2]);
+        }
+    }
+
+    /// Whether a note that closes the run `at` that time leaves it to be asked about.
+    fn stays_open(record: &mut Record, at: u64) -> bool {
+        let closed = Closed { stamp: Stamp { at, ..Stamp::default() }, receipts: 0, last: None };
+        record.add(0, mail(Says::Closed(closed), 0));
+        !record.debtors().is_empty()
+    }
+
+    #[test]
+    fn so_it_is_by_a_worker_that_restarts_after_much_other_work() {
+        let dir = tempfile::tempdir().unwrap();
+        let mut record = Record::open(dir.path());
+        record.add(0, mail(Says::Accepted(Vec::new()), 50));
+        (0..TAIL_BYTES / 4).for_each(|_| record.answered(Id::default(), Answered(0, 0, 1)));
+        record.flush();
+        drop(record);
+        let mut record = Record::open(dir.path());
+        assert_eq!([40, 51].map(|at| stays_open(&mut record, at)), [true, false]);
+    }
+
+    #[test]
+    fn so_it_is_if_a_leader_with_a_slower_clock_accepted_its_last_answers() {
+        for restarts in [false, true] {
+            let dir = tempfile::tempdir().unwrap();
+            let mut record = Record::open(dir.path());
+            [50, 20].into_iter().for_each(|at| record.add(0, mail(Says::Accepted(Vec::new()), at)));
+            if restarts {
+                drop(record);
+                record = Record::open(dir.path());
+            }
+            assert_eq!([40, 51].map(|at| stays_open(&mut record, at)), [true, false]);
         }
     }
 
