@@ -47,6 +47,7 @@ pub mod calls {
         function slash(address worker);
         function post(bytes32 root, uint128 price, address[] keys, uint256[] sums) payable;
         function collect(address worker);
+        event Collected(address indexed worker, uint256 amount);
     }
 }
 
@@ -231,6 +232,12 @@ impl Contract {
     /// That of the last post, in wei for a microsecond of one core.
     pub async fn price(&self) -> Result<u128> {
         Ok(self.payroll(self.latest().await?).await?.price)
+    }
+
+    /// What this call of `collect` sent, unless the node fails to say.
+    pub(crate) async fn collected_in(&self, call: B256) -> Option<U256> {
+        let receipt = self.node.get_transaction_receipt(call).await.ok()??;
+        Some(receipt.decoded_log::<calls::Collected>()?.amount)
     }
 
     pub(crate) async fn payroll(&self, at: Block) -> Result<calls::payrollReturn> {

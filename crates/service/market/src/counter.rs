@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use alloy_primitives::{B256, U256};
 use anyhow::{Context, Result, ensure};
-use reqwest::{Method, RequestBuilder};
+use reqwest::{Method, RequestBuilder, StatusCode};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use shardproof_protocol::{Address, Id, Says, SignedNote, Ticket};
 use shardproof_relay::Url;
@@ -27,6 +27,21 @@ pub struct Pay {
     pub posted: U256,
     /// From that leaf to that root.
     pub path: Vec<B256>,
+}
+
+/// An answer that is no success, with its body.
+#[derive(Debug)]
+struct Refusal(StatusCode, String);
+
+impl std::fmt::Display for Refusal {
+    fn fmt(&self, to: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(to, "the market says {}: {}", self.0, self.1)
+    }
+}
+
+/// Whether the market runs, but its books are not ready.
+pub(crate) fn is_behind(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(Refusal(StatusCode::SERVICE_UNAVAILABLE, _)))
 }
 
 /// A client of `shardproof market`.
@@ -124,7 +139,7 @@ impl Counter {
             ensure!(body.len() <= SEALED_BYTES, "the market's answer is far too long");
         }
         let (status, said) = (response.status(), String::from_utf8_lossy(&body));
-        ensure!(status.is_success(), "the market says {status}: {said:.200?}");
+        ensure!(status.is_success(), Refusal(status, format!("{said:.200?}")));
         Ok(body)
     }
 }

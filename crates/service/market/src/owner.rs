@@ -7,14 +7,17 @@ use alloy_sol_types::SolValue;
 use anyhow::{Context, Result, bail, ensure};
 use shardproof_accountable::Domain;
 use shardproof_protocol::{Address, Identity, SignedNote};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::contract::first_calls;
+use crate::counter::is_behind;
 use crate::sheet::root_of;
 use crate::{Contract, Counter, Pay, Standing, Wallet, Worker, calls, ether};
 
 /// For a post that is due, to be mined.
 const LONGEST_WAIT: Duration = Duration::from_secs(60);
+/// For a market that has just started, to rebuild its books.
+const REBUILDING: Duration = Duration::from_secs(30);
 
 /// Stakes this key, and makes the wallet its owner. `amount` confirms what the contract asks for.
 pub async fn deposit(
@@ -60,7 +63,16 @@ pub async fn posted(
 
 /// Gives the market back what it has lost of these payslips, and waits for their post if that is near.
 pub async fn remind(market: &Counter, worker: Address, notes: &[SignedNote]) -> Result<()> {
-    let Some(wait) = market.remind(worker, notes).await? else { return Ok(()) };
+    let start = Instant::now();
+    let wait = loop {
+        match market.remind(worker, notes).await {
+            Err(error) if is_behind(&error) && start.elapsed() < REBUILDING => {
+                sleep(Duration::from_secs(1)).await
+            }
+            wait => break wait?,
+        }
+    };
+    let Some(wait) = wait else { return Ok(()) };
     tracing::info!("the market had lost some of this pay, and posts it within {wait:?}");
     let posted = async {
         let mut earned = None;
@@ -98,6 +110,10 @@ pub async fn collect(
                 wallet.send(contract, call, U256::ZERO).await
             }
         };
+        // A post may have been mined since `due` was read.
+        if let Ok(call) = sent {
+            return Ok(contract.collected_in(call).await.unwrap_or(due));
+        }
         unless_done(sent, async || Ok(contract.paid(worker).await? >= earned)).await?;
     }
     Ok(due)

@@ -11,6 +11,7 @@ use shardproof_market::calls::*;
 use shardproof_market::{Charge, Contract, Standing, Terms, U256, Vote, owner, parse_units};
 use shardproof_protocol::{Address, Identity, KeyFile, Reply};
 
+use crate::node::hosted;
 use crate::{assert_refused, repository};
 
 const DAY: u64 = 24 * 3600;
@@ -288,6 +289,24 @@ async fn the_payer_cannot_take_back_pay_that_it_has_posted() {
     assert_refused(court.send(payer, moved).await, "not funded");
     court.anybody(collectCall { worker: honest.0.into() }).await.unwrap();
     assert_eq!(court.contract.paid(honest).await.unwrap(), earned);
+}
+
+#[tokio::test]
+async fn collecting_reports_what_was_sent_though_a_post_came_after_its_reads() {
+    let court = Court::open().await;
+    let (worker, hundred) = (court.staked().await.address(), U256::from(100));
+    court.pay(&court.payer, post(&[(worker, hundred)]), hundred).await.unwrap();
+    let earlier = court.chain.call("eth_blockNumber", serde_json::json!([])).await.unwrap();
+    court.pay(&court.payer, post(&[(worker, hundred + hundred)]), hundred).await.unwrap();
+    let node = hosted(&court.chain.url, move |request: &mut serde_json::Value| {
+        if request["method"] == "eth_call" {
+            request["params"][1] = earlier.clone();
+        }
+        true
+    });
+    let contract = Contract::new(node.await.parse().unwrap(), court.address.0.into()).unwrap();
+    let said = within(owner::collect(&contract, &wallet(&court.stranger), None, worker)).await;
+    assert_eq!(said.unwrap(), hundred + hundred);
 }
 
 #[tokio::test]

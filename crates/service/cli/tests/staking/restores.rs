@@ -1,13 +1,17 @@
 //! Work that the contract has paid is paid just once, though a restore loses its receipt.
 
 use std::fs;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
 
+use axum::http::{StatusCode, Uri};
 use serde_json::json;
 use shardproof_lab::process::Process;
 use shardproof_lab::scratch::Scratch;
 use shardproof_lab::staking::{Member, Stage, until};
-use shardproof_market::{Counter, U256};
-use shardproof_protocol::{Identity, KeyFile, Ticket};
+use shardproof_market::{Counter, U256, owner};
+use shardproof_protocol::api::Credit;
+use shardproof_protocol::{Identity, JobName, KeyFile, Note, Payslip, Says, SignedNote, Ticket};
 use shardproof_worker::RECORD_FILE;
 
 use crate::faults::maintain;
@@ -97,4 +101,24 @@ async fn the_market_counts_nothing_against_the_claim_of_a_key_that_it_cannot_pay
     let counter = Counter::new(&stage.market_url.parse().unwrap()).unwrap();
     until("it is read", async || Ok(!counter.pay(address).await?.earned.is_zero())).await.unwrap();
     assert!(counter.counted(address, &[run]).await.unwrap().is_empty());
+}
+
+#[tokio::test]
+async fn payslips_are_shown_again_to_a_market_that_is_still_rebuilding_its_books() {
+    let calls = Arc::new(AtomicU32::new(0));
+    let count = calls.clone();
+    let answer = async move |uri: Uri| match count.fetch_add(1, SeqCst) {
+        0 => Err(StatusCode::SERVICE_UNAVAILABLE),
+        _ => Ok(if uri.path() == "/v1/payslips" { "null" } else { "{}" }),
+    };
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(answer)).into_future());
+    let lines = vec![(0, 0, Credit::Used)];
+    let says = Says::Payslip(Payslip { costs: vec![1], lines, ..Payslip::default() });
+    let job = JobName { tenant: "north".into(), batch: 0, run: Default::default() };
+    let (key, market) = (Identity::generate(), Counter::new(&url.parse().unwrap()).unwrap());
+    let note = SignedNote::sign(&key, Note { worker: key.address(), job, says, terms: None });
+    owner::remind(&market, key.address(), &[note]).await.unwrap();
+    assert_eq!(calls.load(SeqCst), 3);
 }
