@@ -189,6 +189,20 @@ fn a_later_post_corrects_the_prices_that_an_earlier_one_gave() {
     assert_eq!(books.earned_by(WORKER).unwrap(), U256::from(100 + 50));
 }
 
+/// The post is the same as if those very receipts had been counted at 10, before the price was cut.
+#[test]
+#[should_panic(expected = "known issue")]
+fn rebuilt_books_give_no_new_receipt_the_price_of_a_lost_one_with_its_number() {
+    let dir = tempfile::tempdir().unwrap();
+    let [lost, rebuilt] =
+        ["lost", "new"].map(|it| Books::open(&dir.path().join(it), "one").unwrap());
+    count(&lost, 0.into(), &page(1, 0.into(), &[1, 2]), 10).unwrap();
+    count(&rebuilt, 0.into(), &page(1, 0.into(), &[1, 3]), 5).unwrap();
+    rebuilt.rebuild(&lost.prices(5).unwrap()).unwrap();
+    let earned = rebuilt.earned_by(WORKER).unwrap();
+    assert_eq!(earned, U256::from(100 + 50), "known issue: a post names receipts by number");
+}
+
 #[test]
 fn a_run_that_is_read_again_after_a_fork_is_posted_at_its_first_price() {
     let dir = tempfile::tempdir().unwrap();
