@@ -43,11 +43,11 @@ Each is a bug, with its page in [the list](bugs/README.md). Those that are not f
 - A starting coordinator admitted another cell's convicts.
 - Early blame dropped honest answers unpaid, and a leader's death dropped a lot's.
 - Receipts waited without end for a damaged key, paused a circuit, or held up later batches.
-- Measured times, a strained bucket and the budget for keys each stretched the bound on waiting, or refused batches.
+- Measured times, a strained bucket and the budget for keys each stretched the bound on waiting, or refused batches. [The budget no longer stretches it](one-brake-for-keys.md), and a job [waits for keys only while they arrive](bugs/idle-downloads-hold-a-job.md).
 - A change of leader repeated work.
-- A standby's file of seen marks lagged.
+- A standby's file of seen marks [lagged](bugs/observers-stop-counting.md).
 - Coordinators had to stop while Garage was upgraded.
-- A voucher outlived its worker's ban.
+- A voucher [outlived its worker's ban](bugs/voucher-outlives-a-ban.md).
 
 ## Pages that disagreed
 
