@@ -31,13 +31,13 @@ async fn run(stores: &StoreConfig, [command, flag]: [&str; 2], folder: &Path) ->
     run_on(stores, &Vec::from_iter(words)).await
 }
 
-async fn succeeds(stores: &StoreConfig, command: &str, flag: &str, folder: &Path) {
+pub async fn succeeds(stores: &StoreConfig, command: &str, flag: &str, folder: &Path) {
     let output = run(stores, [command, flag], folder).await;
     assert!(output.status.success(), "{output:?}");
 }
 
 /// Restores the backup, and starts a cluster on it.
-async fn restored(service: &Service, stores: StoreConfig) -> (Cluster, Client) {
+pub async fn restored(service: &Service, stores: StoreConfig) -> (Cluster, Client) {
     let (folder, dir) = (&service.folder, service.folder.path("new"));
     succeeds(&stores, "restore --rehearsal", "--from", &folder.path("backup")).await;
 
@@ -61,7 +61,7 @@ async fn restores(service: &Service, stores: StoreConfig, batches: u64) {
     }
 }
 
-fn embedded(service: &Service) -> StoreConfig {
+pub fn embedded(service: &Service) -> StoreConfig {
     StoreConfig::embedded(service.folder.path("new/coordinator-0"))
 }
 

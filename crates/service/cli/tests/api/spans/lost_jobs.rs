@@ -5,11 +5,12 @@ use std::{fs, path::PathBuf};
 use shardproof_coordinator::opening::worth;
 use shardproof_coordinator::records::{encode, key};
 use shardproof_lab::damage::make_unreadable;
-use shardproof_protocol::api::{NextSpan, SpanMode};
+use shardproof_protocol::api::{NextSpan, SpanMode, SpanRange};
 use shardproof_store::{Archive, Deployment};
 
 use super::SHAPE;
-use crate::service::Service;
+use crate::backup::{embedded, restored, succeeds};
+use crate::service::{Service, eventually};
 
 impl Service {
     fn copies_of_job(&self, batch: u64) -> [PathBuf; 2] {
@@ -74,6 +75,35 @@ async fn a_repeat_of_what_format_8_spanned_and_archived_is_a_span_by_itself() {
     // A job that was given up hides no other.
     service.go_back_to_format_8(|| service.give_up_job(0)).await;
     assert_eq!(service.spans_for(4, [4, 1, 5, 6]).await, [&[4][..], &[1], &[5, 6]]);
+}
+
+/// Batch 3 is proved first, so it is the one that is kept for a span.
+#[tokio::test]
+async fn so_is_a_kept_batch_that_repeats_what_format_8_published_and_archived() {
+    let service = Service::spanning(SHAPE, SpanMode::Both).await;
+    service.submit(3, 1).await.unwrap();
+    service.alice.wait(3).await.unwrap();
+    service.submit_each([0, 1, 2, 4, 5]).await;
+    service.await_archived("alice", 4).await;
+    let stopped = service.stop().await;
+    stopped.forge("spanning/alice", encode(&(SpanMode::Both, 0u64, None::<()>))).await;
+    stopped.start().await;
+    service.go_back_to_format_8(|| ()).await;
+    service.span_until(6, "").await;
+    assert_eq!(service.spans_of(&service.alice).await, [&[0][..], &[1], &[2], &[1], &[4, 5]]);
+}
+
+#[tokio::test]
+async fn so_is_one_that_waited_for_its_span_through_a_backup_and_a_restore() {
+    let service = Service::with_a_span().await;
+    service.go_back_to_format_8(|| ()).await;
+    service.submit(4, 4).await.unwrap();
+    service.submit(5, 1).await.unwrap();
+    succeeds(&service.stores(), "backup", "--out", &service.folder.path("backup")).await;
+    let (_cluster, alice) = restored(&service, embedded(&service)).await;
+    eventually("both are ready", async || alice.spanning().await.unwrap().ready.len() == 2).await;
+    let alone = NextSpan::Ready { batches: SpanRange { first: 4, last: 4 }, can_grow: false };
+    assert_eq!(alice.spanning().await.unwrap().next, alone);
 }
 
 #[tokio::test]
