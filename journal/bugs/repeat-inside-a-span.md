@@ -36,13 +36,23 @@ The service can only take such a range or refuse it, and that `span` would ask f
 
 A statement that format 8 spanned and archived has no such record, so its repeat went unnoticed after the upgrade.
 
-**Fix.** Before a leader first shows a tenant its next span, it reads the jobs that an earlier format archived, and keeps the spanned statements in memory. A job's seal names its format. The leader reads 32 jobs at a time, and stops when none of them is old.
+**Fix.** Before a leader first shows a tenant its next span, it reads the jobs that an earlier format archived, and keeps their statements in memory, each with its first batch. A job's seal names its format. The leader reads 32 jobs at a time, and stops when none of them is old.
 
 **Not chosen.** Writing the missing records would save later leaders nothing, unless a new record said that all are there. That changes the format.
 
 **Cost.** For each tenant with spans, each leader reads one blob for every batch that was archived before the upgrade, and up to 64 more. That tenant's spans wait meanwhile. We did not time a large archive.
 
 **Test.** `a_repeat_of_what_format_8_spanned_and_archived_is_a_span_by_itself`.
+
+An independent test of the upgrade found two gaps in that fix.
+
+| how it showed | cause | fix |
+|---|---|---|
+| Batch 3 was proved before batch 1, which had its statement, and was kept for a span. It landed inside one. | The leader took only the statements of spanned jobs. | It takes those of proved jobs too, and compares the batches' numbers. |
+| A repeat waited for its span in a backup of format 8. After the restore it landed inside one. | The restore sealed every job in format 9, so none looked old. | `backup` and `restore` keep an earlier seal. |
+
+A restored service now pays for that reading as an upgraded one does.
+The tests are `so_is_a_kept_batch_that_repeats_what_format_8_published_and_archived` and `so_is_one_that_waited_for_its_span_through_a_backup_and_a_restore`.
 
 ## An old job that cannot be read
 

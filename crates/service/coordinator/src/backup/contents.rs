@@ -320,13 +320,16 @@ impl Copier {
     async fn archived(&self, record: &str) -> Result<Option<Vec<u8>>> {
         let archive = |blobs: &Blobs| self.archive_in(blobs);
         let (name, copy) = (format!("archive/{record}"), format!("archive/copy/{record}"));
-        let (mut ours, mut theirs) = (None, None);
+        let (mut ours, mut theirs, mut format) = (None, None, self.format);
         if self.present.contains(&name) || self.present.contains(&copy) {
             ours = self.unless_lost(&name, archive(&self.to).get(record).await)?;
         }
         if let Some(from) = &self.from {
-            theirs =
-                self.unless_lost(&name, archive(&self.reader(from, &name)).get(record).await)?;
+            let read = archive(&self.reader(from, &name)).get_with_format(record).await;
+            if let Some((sealed_in, value)) = self.unless_lost(&name, read)? {
+                // A leader tells by the seal which jobs are from before repeats were noted.
+                (theirs, format) = (Some(value), format.min(sealed_in.max(8)));
+            }
         }
         if ours.is_none() && theirs.is_none() {
             theirs = self.unarchived.get(record).cloned();
@@ -335,7 +338,7 @@ impl Copier {
         match (&ours, &theirs) {
             (None, None) => self.lacks(&name, need),
             (None, Some(value)) => {
-                archive(&self.to).replace(record, value).await?;
+                archive(&self.to).in_format(format).replace(record, value).await?;
                 self.count(2, 2 * value.len());
             }
             (Some(ours), Some(theirs)) => ensure!(

@@ -37,7 +37,7 @@ impl Leader {
             self.read(tenant, |l, t| Ok(l.spanning(t))).await?
         } else {
             let note = move |l: &mut Ledger, t: &str| {
-                l.note_spanned(t, &unlisted);
+                l.note_proved(t, &unlisted);
                 Ok(())
             };
             self.change_then(tenant, note, |l, t, ()| Ok(l.spanning(t))).await?

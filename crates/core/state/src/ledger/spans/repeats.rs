@@ -2,7 +2,7 @@
 //!
 //! A rollup takes each statement once. It can pass over such a span, but not over a part of one.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use shardproof_circuit::Digest;
 use shardproof_protocol::api::SpanMode;
@@ -33,10 +33,12 @@ impl Ledger {
         self.tenants.get(name).is_some_and(|it| it.spanning.mode != SpanMode::Off)
     }
 
-    /// Spans have proved these statements, for batches that are now archived.
-    pub fn note_spanned(&mut self, name: &str, statements: &BTreeSet<Digest>) {
+    /// Takes statements that were proved, each with the first archived batch that has it.
+    pub fn note_proved(&mut self, name: &str, statements: &BTreeMap<Digest, u64>) {
         let tenant = self.tenant(name);
-        let repeats = tenant.spannable().filter(|(_, it)| statements.contains(&it.digest));
+        let repeats = tenant
+            .spannable()
+            .filter(|(batch, it)| statements.get(&it.digest).is_some_and(|first| first < batch));
         let repeats = repeats.map(|it| it.0).chain(tenant.spanning.repeats.clone()).collect();
         self.set_repeats(name, repeats);
     }

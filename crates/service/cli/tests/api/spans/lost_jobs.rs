@@ -5,7 +5,7 @@ use std::{fs, path::PathBuf};
 use shardproof_coordinator::opening::worth;
 use shardproof_coordinator::records::{encode, key};
 use shardproof_lab::damage::make_unreadable;
-use shardproof_protocol::api::{NextSpan, SpanMode, SpanRange};
+use shardproof_protocol::api::{JobState, NextSpan, SpanMode, SpanRange};
 use shardproof_store::{Archive, Deployment};
 
 use super::SHAPE;
@@ -65,7 +65,9 @@ impl Service {
             self.submit(batch, statement).await.unwrap();
         }
         self.span_until(first + 4, "--only").await;
-        self.spans_of(&self.alice).await.split_off(earlier as usize)
+        let mut spans = self.spans_of(&self.alice).await;
+        assert_eq!(spans[0], [0, 1, 2, 3]);
+        spans.split_off(earlier as usize)
     }
 }
 
@@ -82,7 +84,8 @@ async fn a_repeat_of_what_format_8_spanned_and_archived_is_a_span_by_itself() {
 async fn so_is_a_kept_batch_that_repeats_what_format_8_published_and_archived() {
     let service = Service::spanning(SHAPE, SpanMode::Both).await;
     service.submit(3, 1).await.unwrap();
-    service.alice.wait(3).await.unwrap();
+    let is_proved = async || service.alice.status(3).await.unwrap().state == JobState::Proved;
+    eventually("it is proved", is_proved).await;
     service.submit_each([0, 1, 2, 4, 5]).await;
     service.await_archived("alice", 4).await;
     let stopped = service.stop().await;

@@ -1,7 +1,7 @@
-//! Before format 9 the archive did not list a spanned batch by its statement. To know a repeat of
-//! one, each term reads the jobs that were archived back then.
+//! Before format 9 nothing noted a repeat, and the archive did not list a spanned batch by its
+//! statement. To know their repeats, each term reads the jobs that were archived back then.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::future::join_all;
@@ -28,12 +28,13 @@ struct Reading {
     end: u64,
     /// Job `next` could not be read.
     is_stuck: bool,
-    statements: Arc<BTreeSet<Digest>>,
+    /// The first batch that has each.
+    statements: Arc<BTreeMap<Digest, u64>>,
 }
 
 impl Leader {
     /// `None` unless all are known. They are not looked for while the tenant's spans are off.
-    pub(super) async fn unlisted(&self, tenant: &str) -> Option<Arc<BTreeSet<Digest>>> {
+    pub(super) async fn unlisted(&self, tenant: &str) -> Option<Arc<BTreeMap<Digest, u64>>> {
         let floor = self.peek_ledger(tenant, |l, t| Ok(l.spans_are_on(t).then(|| l.floor(t))));
         let new = Arc::new(Mutex::new(Reading { end: floor.await.ok()??, ..Reading::default() }));
         let reading = self.unlisted.0.lock().await.entry(tenant.into()).or_insert(new).clone();
@@ -54,7 +55,14 @@ impl Leader {
                         reading.end = reading.next;
                         break;
                     }
-                    Ok((_, job)) => Arc::make_mut(&mut reading.statements).extend(spanned(&job)),
+                    Ok((_, job)) => {
+                        let batch = reading.next;
+                        if let Some(statement) = proved(&job) {
+                            Arc::make_mut(&mut reading.statements)
+                                .entry(statement)
+                                .or_insert(batch);
+                        }
+                    }
                     Err(error) => {
                         let gone = gone.get_or_init(|| given_up(&self.shop.blobs)).await;
                         if !gone.as_ref().is_ok_and(|it| it.contains(&format!("archive/{record}")))
@@ -77,7 +85,9 @@ impl Leader {
     }
 }
 
-fn spanned(job: &[u8]) -> Option<Digest> {
-    let job = decode::<JobRecord>(job).ok().filter(|job| matches!(job.stage, Stage::Spanned(_)))?;
+fn proved(job: &[u8]) -> Option<Digest> {
+    let job = decode::<JobRecord>(job)
+        .ok()
+        .filter(|job| matches!(job.stage, Stage::Spanned(_) | Stage::Proved(_)))?;
     Some(job.statement?.digest)
 }
