@@ -21,7 +21,7 @@ pub struct Table {
 
 /// The number of blocks in a table, and the points in each.
 pub fn layout(log_rows: u8) -> (usize, usize) {
-    (1 << log_rows.saturating_sub(LOG_BLOCK), 1 << log_rows.min(LOG_BLOCK))
+    (2usize.saturating_pow(log_rows.saturating_sub(LOG_BLOCK).into()), 1 << log_rows.min(LOG_BLOCK))
 }
 
 impl Table {
