@@ -7,6 +7,7 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [Unread answers, and one large slice, took more than a tenant's allowance](answers-and-slices-beyond-the-allowance.md)
 - [A damaged first copy of a cut key freed a liar](audit-reads-one-cut-key.md)
 - [An audit waited 20 s for each damaged chunk](audit-waits-for-each-chunk.md)
+- [A job took over 30 s beside another cell's backlog](backlog-slows-another-cell.md)
 - [Two checks of the scheduler could miss its faults](backstop-check-trusts-the-scheduler.md)
 - [A restore gave up a damaged record that its backup had](backup-does-not-mend-a-record.md)
 - [Whoever read a backup could stop the service](backup-holds-the-key-of-tokens.md)
@@ -48,6 +49,7 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [The check of the promises blamed a store's member for a documented limit](checker-blames-a-member-for-a-limit.md)
 - [Any damaged key let the checker pass a live batch that was replaced](checker-excuses-replaced-batches.md)
 - [The checker passed jobs that outlived their deadlines](checker-ignores-late-deadlines.md)
+- [The checker blamed a drain that a new leader had forgotten](checker-misses-a-calm-handover.md)
 - [The check of the promises took a destroyed verdict for none](checker-misses-a-destroyed-verdict.md)
 - [`Circuit::first_failure` refused a true witness](checker-refuses-a-true-witness.md)
 - [After a restore, a claim stood for work that the contract had paid](claim-for-what-the-contract-paid.md)
@@ -60,6 +62,8 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [A wrong clock made the leader forget revoked tickets](clock-forgets-revocations.md)
 - [A restored leader's slow clock cost the last answers their claim](closed-note-from-a-slow-clock.md)
 - [A cold start answered before the observer was back](cold-start-outruns-an-observer.md)
+- [`stake collect` gave up on a market that was rebuilding its books](collect-does-not-wait-for-the-books.md)
+- [`stake collect` reported less than it had sent](collect-reports-another-sum.md)
 - [`configure`, `certify` and `setup` destroyed files in use](commands-overwrite-secrets.md)
 - [The calculators' compiler had no filter](compiler-has-no-filter.md)
 - [A key of `--config` made a command refuse its own option](config-excludes-an-option.md)
@@ -158,6 +162,9 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [After a blackout, Garage took so long to serve that a flood seemed to lower the rate](garage-slow-after-a-blackout.md)
 - [A Garage node was in no quorum for a while after a partition](garage-slow-to-dial-again.md)
 - [The gas of a verifier in parts can be misjudged by a fifth](gas-of-parts-is-misjudged.md)
+- [The gateway served a damaged file in place of a slice in memory](gateway-prefers-a-damaged-file.md)
+- [A batch that was given up cut a restored span short](given-up-batch-cuts-a-span-short.md)
+- [Readers waited for blobs that a restore had given up](given-up-blobs-are-awaited.md)
 - [What a restore had given up failed each backup, and held followers for good](given-up-data-is-still-awaited.md)
 - [Giving up a page of verdicts ended its bans](given-up-page-ends-bans.md)
 - [A receipt that a restore gave up ended the feed for good](given-up-receipt-stops-the-feed.md)
@@ -171,6 +178,7 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [Honest work went unpaid as `unchecked`](honest-work-goes-unchecked.md)
 - [A huge deadline wrapped round](huge-deadline-wraps.md)
 - [Workers who fetched nothing kept a job from starting](idle-downloads-hold-a-job.md)
+- [JSON inputs overflowed a coordinator's stack](inputs-overflow-the-stack.md)
 - [An interrupted `up` never started again, and left its secrets readable](interrupted-up.md)
 - [A certificate that nobody could accept replaced a valid one](invalid-certificate-replaces-a-valid-one.md)
 - [A job with a damaged pack stood still beside a worker that sat on its request](job-stands-still-in-a-seed.md)
@@ -191,6 +199,7 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [A node that was behind made the market revoke honest workers](lagging-node-revokes-the-fleet.md)
 - [A repeated call with large inputs never rejoined its calculation](large-inputs-never-rejoin.md)
 - [No new leader could read a large metadata store](large-store-unreadable.md)
+- [A busy fleet of over 400 keys had its last keys left out of every post](last-keys-are-never-posted.md)
 - [A late copy of a call undid a later one](late-call-undoes-a-setting.md)
 - [A liar who was convicted after its receipt could be paid by it](late-convict-is-paid.md)
 - [A late delete took a registered shard](late-delete-takes-a-shard.md)
@@ -210,6 +219,8 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [A fleet that dialled at once never got in](logins-livelock.md)
 - [A worker that was long away missed payslips](long-absence-loses-payslips.md)
 - [A witness that was too long got another refusal by each way of sending it](long-witness-is-too-large.md)
+- [An honest answer was unpaid if a crash lost it and a rewind followed](lost-answer-cannot-be-sampled.md)
+- [After a lost bucket, a rollup's relay of spans stopped](lost-batches-stop-a-relay-of-spans.md)
 - [After a lost bucket the relay never posted again](lost-bucket-stops-the-relay.md)
 - [A liar escaped if every copy of its journal entry was destroyed](lost-entry-frees-a-liar.md)
 - [A liar went free if its run's journal was given up](lost-journal-frees-a-liar.md)
@@ -224,6 +235,7 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [Lots could go unpaid, and nothing slowed their tenant](lots-go-unpaid.md)
 - [Lots were paid twice after a restore](lots-paid-twice.md)
 - [Lots were paid at the price of the batch before](lots-priced-by-another-batch.md)
+- [A lying size in a ceremony's header overflowed a shift](lying-size-overflows-a-shift.md)
 - [Machine code was loaded from a folder that others could write](machine-code-from-a-shared-folder.md)
 - [A backlog of many chunks dropped every worker, and took the core](many-chunks-drop-every-worker.md)
 - [Many tenants together could kill the leader](many-tenants-fill-the-leader.md)
@@ -289,10 +301,12 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [A node's rate limit stopped all pay, and stalled a restarted relay](rate-limit-stops-pay-and-relay.md)
 - [A tenant that had only read changed its cell](reader-changes-its-cell.md)
 - [Reading one's own circuits forced elections](reading-circuits-forces-elections.md)
+- [After a restore, rebuilt books can pay new work at an old price](rebuilt-books-misprice-new-work.md)
 - [Three ways in which rebuilt books paid wrongly](rebuilt-books-pay-wrongly.md)
 - [With many tenants, receipts fell behind and first batches were refused](receipts-fall-behind.md)
 - [Four ways in which a receipt or a trial was put off without end](receipts-wait-without-end.md)
 - [A refused registration stayed refused, and broken uploads kept the first batch out](refusals-outlast-their-cause.md)
+- [A refused restore's archive was published over the right backup's jobs](refused-restore-leaves-its-archive.md)
 - [A restore that ends in an error leaves the backup's receipt key](refused-restore-leaves-its-key.md)
 - [A refused `submit` stored 32 MB outside the quota](refused-submit-stores-a-manifest.md)
 - [A batch or circuit was refused though room was about to come](refused-though-room-will-come.md)
@@ -325,11 +339,13 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [A step that a second worker had to repeat had no line](repeated-step-is-unpaid.md)
 - [`restore --replace` hid the loss of a bucket that was put back](replace-silences-witnesses.md)
 - [Stores that a restore had replaced could serve again](replaced-stores-serve-again.md)
+- [A witness that was sent again after a restore was acknowledged and dropped](resent-witness-is-dropped.md)
 - [A restart waited three seconds for a banned worker](restart-waits-for-a-convict.md)
 - [A restarted autoscaler forgot a rented machine](restarted-autoscaler-forgets-a-machine.md)
 - [A liaison that started again could strand lent workers](restarted-liaison-strands-workers.md)
 - [A store's member that restarts while another is gone waits](restarted-member-waits.md)
 - [After the loss of the bucket, a restore dropped proofs that the backup had](restore-drops-what-the-backup-has.md)
+- [A restore forgot a statement's proof, so it was proved and paid for again](restore-forgets-a-proof.md)
 - [`restore` did not list the witnesses that it lost](restore-hides-lost-witnesses.md)
 - [`restore --cell` took a wrong folder for no backup](restore-ignores-a-wrong-folder.md)
 - [A restore kept another receipt key in silence](restore-keeps-another-receipt-key.md)
@@ -358,6 +374,7 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [A remote signer that reads only `data` signed an empty call](signer-reads-only-data.md)
 - [The client waited for ever on one silent connection](silent-connection.md)
 - [A leader made way for one that was no better](silent-fleet-causes-elections.md)
+- [Simulated workers could not get slices from the leader's memory](simulated-workers-miss-held-slices.md)
 - [On a busy fleet, one worker held a job without bound](sitter-holds-a-job-on-a-busy-fleet.md)
 - [A worker kept a witness after its job had ended](slices-outlive-their-job.md)
 - [One cell that was away delayed all pay](slow-cell-delays-all-pay.md)
@@ -366,10 +383,12 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [A damaged page of verdicts left no leader](slow-page-of-verdicts.md)
 - [A slow worker kept a run's roll shut](slow-worker-keeps-the-roll-shut.md)
 - [A slow write was sent twice, and brought a deleted blob back](slow-write-sent-twice.md)
+- [The rate is lower after a backlog than before it](slower-after-a-backlog.md)
 - [Small calls made the leader read without bound](small-calls-read-without-bound.md)
-- [The soak test says that two counts grow](soak-sees-two-counts-grow.md)
+- [The soak test fails on a busy machine](soak-sees-two-counts-grow.md)
 - [The soak at 2^18 gates has never passed](soak-takes-load-for-leaks.md)
 - [`span` exited if a batch was replaced during its call](span-exits-on-a-replaced-batch.md)
+- [How far spans had come was shown before a mark held it](span-shown-before-its-mark.md)
 - [A span stacked the bad witness of a twin](span-stacks-a-twins-witness.md)
 - [A span could be too large for a transaction](span-too-large-to-post.md)
 - [After a restore, spans covered batches twice, or stopped](spans-after-a-restore.md)
@@ -377,6 +396,7 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [A tenant's spans had a quota and a share of their own](spans-have-a-second-quota.md)
 - [Spans left batches out, and `span` exited with 0](spans-leave-batches-out.md)
 - [After `--off` during a span, or a failed span, no span followed](spans-stop-after-off.md)
+- [A spare hid a lost slice from the check of inputs](spare-hides-a-lost-slice.md)
 - [A spool that was cut short killed the leader](spool-cut-short-kills-the-leader.md)
 - [A stacked job waits long for slow workers](stacked-job-waits-for-slow-workers.md)
 - [Answers about uploads were stale](stale-answers-about-uploads.md)
@@ -391,6 +411,7 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [A cell whose leader lacked CPU lent and borrowed workers](starved-cell-lends.md)
 - [A leader that was short of CPU kept its cell](starved-leader-keeps-its-cell.md)
 - [Stated inputs were `too_large` after a change of leader](stated-batch-too-large.md)
+- [`stake status` failed while the market was down](status-needs-the-market.md)
 - [A service could be founded on a stock Garage](stock-garage-is-accepted.md)
 - [A coordinator that stopped saved only cell 0's last mark](stop-forgets-other-cells.md)
 - [A stopped worker left the witness on its disk](stopped-worker-keeps-the-witness.md)
@@ -400,6 +421,7 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [Strangers who downloaded their copies exhausted the store](strangers-exhaust-the-store.md)
 - [Strangers made the leader compute a first job](strangers-make-the-leader-prove.md)
 - [With nobody proven, a crowd could take every place of a request](strangers-take-every-place.md)
+- [A run saw the end of a stretch too late](stretch-ends-unseen.md)
 - [`submit` was refused a witness that an earlier version took](submit-does-not-fall-back.md)
 - [`submit` failed while its circuit was mended](submit-while-mending.md)
 - [After the key for receipts changed, `tally --paid` never passed again](tally-after-a-new-key.md)
@@ -417,7 +439,9 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [A revoked token stayed in the file](token-race.md)
 - [A true claim did not stand](true-claim-does-not-stand.md)
 - [Two liars made the leader do most of a proof](two-liars-make-the-leader-prove.md)
+- [The manual's steps for two lost etcd disks failed](two-lost-etcd-disks.md)
 - [A restore revived a cancelled job if both copies of its record were old](two-old-copies-revive-a-job.md)
+- [Two slow runs that nobody had explained](two-slow-runs.md)
 - [Two tenants could hold all the memory for calculators](two-tenants-hold-calculator-memory.md)
 - [Two tenants together held everybody's key generation and slicing](two-tenants-hold-keygen-and-slicing.md)
 - [Work that a receipt left unchecked was never paid](unchecked-work-is-never-paid.md)
