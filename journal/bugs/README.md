@@ -117,6 +117,7 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [A failed job named a later input than its first bad one](failed-job-names-a-later-input.md)
 - [A coordinator founded a deployment on a restore that had failed](failed-restore-is-founded-over.md)
 - [A rehearsal's mark raised a false alarm after a move](false-alarm-after-a-move.md)
+- [The leader logged a loss when nothing was lost](false-alarm-for-a-spanned-statement.md)
 - [A false helper was paid beside a liar at the wires](false-helper-is-paid.md)
 - [A recorded false lot convicted nobody](false-lot-goes-free.md)
 - [A false slice could stand in for another tenant's input](false-slice-shadows-a-key.md)

@@ -17,3 +17,5 @@ And a store that failed every read got seventy times as many requests as before,
 In `api/damaged_blobs.rs`: `blobs_that_give_errors_keep_nobody_from_leading_…`. The damage test `nor_does_a_blob_that_gives_errors` tries every kind of blob.
 
 **Cost.** Damage of this kind is believed after 20 s. A store that fails one blob for longer than that, serves others, and then recovers, fails that blob's job as `witness_lost`; the tenant submits it again.
+
+Some of these tests were replaced in f0cbb35c, since which nothing is given up for a blob that only gives errors.

@@ -25,3 +25,5 @@ The leader now waits ten seconds for the keys, begins without the rest, and goes
 Meanwhile the tenant's calls about that circuit, and its list of circuits, are `unavailable`, and none of its records is archived. Nor can it add a circuit, since only the key says how much of its quota is taken: an independent review found that missing. That circuit's witnesses count meanwhile only by what this term stores. Registering the circuit again writes both copies anew. With another `--chunk-size` that is `unavailable` too, and the message says to leave the size out.
 The test is `a_cut_key_that_is_slow_to_fail_holds_up_only_its_own_jobs_and_fails_none`, in `api/full_stores.rs`.
 [Nor does a page of verdicts](slow-page-of-verdicts.md).
+
+Some of these tests were replaced in f0cbb35c, since which nothing is given up for a blob that only gives errors.

@@ -153,6 +153,7 @@ async fn a_batch_that_repeats_a_statement_is_a_span_by_itself() {
     // Its own proof takes the place of the archive's note, and serves the next repeat.
     service.await_archived("alice", 8).await;
     assert_eq!(service.submit(14, 2).await.unwrap().state, JobState::Published);
+    assert!(!crate::lone::log(&service.cluster.coordinators[0]).contains("without a value"));
 }
 
 #[tokio::test]
