@@ -21,3 +21,14 @@ $bench --jobs 5 --slicing coordinator
 
 The changes in latency and memory are within the spread of dd873cc's own runs. The coordinator's CPU was higher in every run, and the rate lower. An earlier pair of runs, with b730366, gave +5.2% for that CPU and −3.6% for the rate.
 We guess that [the second copy of a witness](bugs/witness-has-one-copy.md) causes most of it, but did not time it alone. Nothing was measured on etcd and S3, or under faults.
+
+## Again, with c22217b
+
+We ran the first two commands in the same way. The rate here is the backlog's proofs over its whole time.
+
+| figure | dd873cc | c22217b | change of the median |
+|---|---|---|---|
+| median latency of a clean job, s | 0.957, 0.997, 0.986 | 1.066, 0.949, 0.944 | −3.7% |
+| proofs a second in a backlog | 1.640, 1.658, 1.690 | 1.682, 1.587, 1.726 | +1.5% |
+
+Both changes are within the spread of the runs.
