@@ -1,4 +1,4 @@
-# After a lost bucket, a rollup's relay of spans stopped
+# After a lost bucket, a rollup's relay of spans stops
 
 **Found by.** An independent test of the clients and connectors.
 
@@ -8,22 +8,24 @@
 2. The rollup had the lost span, and the tenant only wanted a proof back.
 3. The lost batches were in no span yet, so the feed of spans showed no loss.
 
-The service also called a lost span a batch.
+The service also called a lost span a batch. Only that is fixed.
 
 **Cause.** [The relay's way past a loss](lost-bucket-stops-the-relay.md) needs one whole proof for each lost one. But the service has lost the statements, so it cannot keep a replacement apart from new batches. And the rollup has only a hash of the lost span.
 
-**Fix.** Where the relay would stop, it looks for a loss: a span or a nearby batch that was given up, or a repeat inside a span. With none it exits as before.
-With one, it goes by the contract's root. It takes the first span that starts there, or else a batch with its own proof, which a restore gives to the next 1,024. It takes only batches that a published span covers, and no witness that it knows the contract to have. Once spans are in order again, it follows them as usual.
+**Tried and undone.** Where the relay would stop, it looked for a loss, and then went by the contract's root. It posted the first span that starts there, or else a batch with its own proof. All three cases then passed on real processes. But an independent test of that change found four new bugs:
 
-| not chosen | why |
+| trigger | what the relay did |
 |---|---|
-| Spans of one batch for a while after such a restore | That costs gas for every batch, and helps in the first case alone. |
-| Count lost witnesses, as it counts lost batches | Nobody knows how many there were. |
+| A root recurs | It posted settled batches a second time. |
+| `--from` has passed over a wrong batch | It posted that batch once the root fitted, so the rollup forked for good. |
+| Replacements come while it runs | It left out the spans that had survived, in silence. |
+| A wrong batch has an old witness | It took that for a loss, and did not exit. |
 
-**Cost.** For a tenant with such a loss, a batch with a wrong root gives a warning and no exit. And the relay follows another poster's statement, if a span starts where that ends.
-Each start reads the proofs of the batches since the first span that does not fit, unless `--from` is past it. Any tenant's relay reads those once before it exits on a refusal.
+Tighter bounds might cure those four, but not the flaw behind the second. A root does not tell a batch that waits for a replacement from one that its tenant has abandoned. A wrong post is final, and a relay that stops can be started again with `--from` and `--at`.
 
-**Tests.** The three in `relay/stalls/lost_spans.rs`, and `no_witness_is_posted_twice_though_roots_recur`.
+**Left to try.** The service could make spans of one batch for a while after such a restore, and the relay could take several for one lost span. That helps only the first case. The third needs the feed of spans to show the loss, which changes the API.
+
+**Tests.** Three in `relay/stalls/lost_spans.rs` are expected to fail. `a_lost_span_is_replaced_by_one_that_has_just_its_batches` shows the remedy that works.
 
 ## A shortened start whose numbers differ
 

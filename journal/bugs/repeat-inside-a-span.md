@@ -14,7 +14,7 @@ At first a backup left those records out. `backup` and `restore` now make them f
 **Cost.** One more field in format 9, and two more small blobs for each spanned batch. A tenant whose batches all have one statement gets spans of one batch under `--only` too.
 
 **What is left.** A tenant that names a span's batches itself may still include a repeat, and so does dd873cc's `span`. `or_if_the_caller_does_not_heed_where_the_next_span_should_end` is expected to fail.
-The service can only take such a range or refuse it, and that `span` would ask for a refused one for ever. So a refusal would stop the spans of every such tenant, even one with a registry, which a repeat does not harm. We did not build it. A rollup's relay now gets past the span, once its new batches have proofs of their own.
+The service can only take such a range or refuse it, and that `span` would ask for a refused one for ever. So a refusal would stop the spans of every such tenant, even one with a registry, which a repeat does not harm. We did not build it.
 
 **Test.** `a_batch_that_repeats_a_statement_is_a_span_by_itself`.
 
@@ -77,4 +77,4 @@ A repeat is missed if both copies of its statement's record are gone, and the jo
 If the job is given up and its span is lost too, nothing is left to compare with. The only safe rule would be spans of one batch for good, which we rejected: one lost record would end a tenant's savings.
 If the job survives, the leader would have to read the whole archive to learn that a record is missing. `restore --from` does read it, and makes the record again.
 
-The relay [gets past such a span](lost-batches-stop-a-relay-of-spans.md) if its batches have their own proofs. `a_repeat_is_a_span_by_itself_though_the_archive_has_lost_its_statement_for_good` is expected to fail.
+`a_repeat_is_a_span_by_itself_though_the_archive_has_lost_its_statement_for_good` is expected to fail.

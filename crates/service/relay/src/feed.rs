@@ -1,6 +1,5 @@
 //! Following the tenant's published proofs, through any outage.
 
-use std::ops::Range;
 use std::time::Duration;
 
 use alloy_primitives::U256;
@@ -42,24 +41,15 @@ pub(crate) fn pages(client: &Client, first: u64) -> BoxStream<'_, Result<Read, E
     stream::try_unfold((client.follow(first), first), next).boxed()
 }
 
-/// What [`each_of`] could not show.
-pub(crate) struct Missed {
-    /// Whether a restore has given one up.
-    pub(crate) has_loss: bool,
-    /// The first number that is worth reading again.
-    pub(crate) first_unread: u64,
-}
-
-/// Shows each published batch with one of these numbers that can still be read.
-pub(crate) async fn each_of(
+/// Shows each published batch before number `end` that can still be read.
+pub(crate) async fn each_before(
     client: &Client,
-    Range { start: mut next, end }: Range<u64>,
+    end: u64,
     mut see: impl FnMut(&Batch),
-) -> Result<Missed, Error> {
-    let mut missed = Missed { has_loss: false, first_unread: end };
+) -> Result<(), Error> {
+    let mut next = 0;
     while next < end {
         match client.proofs(next).await {
-            Ok(page) if page.next == next => break,
             Ok(page) => {
                 next = page.next;
                 let earlier = page.proofs.into_iter().filter(|it| it.batch < end);
@@ -68,15 +58,11 @@ pub(crate) async fn each_of(
             Err(error @ Error::Unreachable(_)) => return Err(error),
             Err(error) => {
                 tracing::warn!("going on without {} {next}: {error}", client.noun());
-                match error.code() {
-                    Some(ErrorCode::Conflict) => missed.has_loss = true,
-                    _ => missed.first_unread = missed.first_unread.min(next),
-                }
                 next += 1;
             }
         }
     }
-    Ok(Missed { first_unread: missed.first_unread.min(next), ..missed })
+    Ok(())
 }
 
 /// The first batch from number `first` on that leads from `root` to another, if one is published.

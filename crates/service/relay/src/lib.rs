@@ -13,7 +13,6 @@ mod fees;
 mod queue;
 mod recut;
 mod relay;
-mod salvage;
 mod signer;
 mod thrift;
 

@@ -26,7 +26,6 @@ pub struct Refusal {
 }
 
 /// A published proof.
-#[derive(Default)]
 pub(crate) struct Batch {
     /// The service's number.
     pub(crate) number: u64,
@@ -43,9 +42,8 @@ pub(crate) struct Batch {
 }
 
 /// How much it is of what the service has under its number.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Part {
-    #[default]
     Whole,
     /// The end of a span whose start the contract has. It has no proof.
     Rest,
@@ -89,7 +87,7 @@ impl Batch {
     }
 
     /// The hash of each witness's inputs.
-    pub(crate) fn witnesses(&self) -> impl Iterator<Item = B256> {
+    fn witnesses(&self) -> impl Iterator<Item = B256> {
         self.inputs.chunks(self.width).map(|witness| keccak256(packed(witness)))
     }
 
@@ -134,8 +132,6 @@ pub(crate) struct Queue {
     last: Option<(u64, U256)>,
     /// How many batches have been lost since.
     lost: u64,
-    /// Whether any was lost, or a span has a repeat that the service did not know for one.
-    pub(crate) has_loss: bool,
     /// The statements of all earlier positions, and of each witness of a span.
     earlier: BTreeSet<B256>,
     /// Whether the batches before `--from` have been added to those.
@@ -157,7 +153,6 @@ impl Queue {
             last,
             lost,
             earlier,
-            has_loss: false,
             has_read_back: false,
             refused,
             refusal,
@@ -170,11 +165,6 @@ impl Queue {
 
     pub(crate) fn of_spans(self, has_spans: bool) -> Self {
         Self { has_spans, ..self }
-    }
-
-    /// Has only these batches, and then gives `refusal`.
-    pub(crate) fn closed(start: u64, batches: Vec<Batch>, refusal: Refusal) -> Self {
-        Self { batches: batches.into(), refusal: Some(refusal), ..Self::new(start) }
     }
 
     /// The batch before this position, if it is still here and the next depends on it.
@@ -199,7 +189,7 @@ impl Queue {
 
     /// The service has given up the next batch.
     pub(crate) fn push_lost(&mut self) {
-        (self.lost, self.has_loss) = (self.lost + 1, true);
+        self.lost += 1;
     }
 
     /// Takes `statement` as that of a lost batch, if one may have come before the first.
@@ -248,10 +238,7 @@ impl Queue {
         let mut batch = Batch { lost_before: self.lost, ..Batch::new(published)? };
         if self.has_roots {
             let noun = if self.has_spans { "span" } else { "batch" };
-            let (old_root, new_root) = batch.roots().inspect_err(|_| {
-                self.has_loss |=
-                    batch.width >= 2 && batch.witnesses().any(|it| self.earlier.contains(&it));
-            })?;
+            let (old_root, new_root) = batch.roots()?;
             let gap = self.last.filter(|(_, root)| *root != old_root);
             // A tenant gets a lost proof back by submitting its statement as a later batch.
             let repeats = batch.witnesses().take_while(|it| self.earlier.contains(it)).count();
