@@ -221,7 +221,7 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [A worker that was long away missed payslips](long-absence-loses-payslips.md)
 - [A witness that was too long got another refusal by each way of sending it](long-witness-is-too-large.md)
 - [An honest answer was unpaid if a crash lost it and a rewind followed](lost-answer-cannot-be-sampled.md)
-- [After a lost bucket, a rollup's relay of spans stopped](lost-batches-stop-a-relay-of-spans.md)
+- [After a lost bucket, a rollup's relay of spans stops](lost-batches-stop-a-relay-of-spans.md)
 - [After a lost bucket the relay never posted again](lost-bucket-stops-the-relay.md)
 - [A liar escaped if every copy of its journal entry was destroyed](lost-entry-frees-a-liar.md)
 - [A liar went free if its run's journal was given up](lost-journal-frees-a-liar.md)
