@@ -220,6 +220,19 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn one_whose_file_is_sound_needs_no_temporary_file() {
+        let (folder, slice) = (tempfile::tempdir().unwrap(), vec![0; 8 * PIECE_BYTES as usize]);
+        let blobs = Blobs::in_folder(folder.path().into()).unwrap();
+        blobs.put("pack", slice.clone().into()).await.unwrap();
+        blobs.hold("pack", slice.into());
+        let mut source = relay_of_eight_pieces().await.1(&CancellationToken::new()).source;
+        source.key = shardproof_store::part_key("pack", 0..source.bytes);
+        let relay = Relay::new(blobs.clone(), blobs.clone());
+        relay.open(&blobs, &source).await.unwrap();
+        assert!(relay.spilled.lock().unwrap().is_empty());
+    }
+
+    #[tokio::test]
     async fn a_transfer_that_its_sessions_end_cuts_short_ends_with_an_error() {
         let (relay, grant) = relay_of_eight_pieces().await;
         for taken in [0, 3] {

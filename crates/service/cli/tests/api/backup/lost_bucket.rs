@@ -296,6 +296,9 @@ async fn what_a_refused_restore_copied_never_passes_for_another_historys_archive
     process.restart().unwrap();
     service.submit(0, 0).await.unwrap();
     run(service, stores, 0, "backup --out wednesday").await;
+    process.kill();
+    let files = ["metadata.redb", "metadata.copy.redb"].map(|file| service.disk(file));
+    let metadata = files.each_ref().map(|file| fs::read(file).unwrap());
     lose_both();
 
     // Each of the later two went on from the first.
@@ -306,6 +309,15 @@ async fn what_a_refused_restore_copied_never_passes_for_another_historys_archive
     let restore = ["restore", "--replace", "--accept-loss", "--from", right.to_str().unwrap()];
     let mixed = run_on(stores, &restore).await;
     assert!(String::from_utf8_lossy(&mixed.stderr).contains("another history"), "{mixed:?}");
+
+    // The right metadata store turns up, and is restored alone or with the common ancestor.
+    files.iter().zip(metadata).for_each(|(file, bytes)| fs::write(file, bytes).unwrap());
+    let monday = service.folder.path("monday");
+    for from in [&["--from", monday.to_str().unwrap()][..], &[]] {
+        let mixed = run_on(stores, &[&restore[..3], from].concat()).await;
+        assert!(String::from_utf8_lossy(&mixed.stderr).contains("another history"), "{mixed:?}");
+    }
+    files.iter().for_each(|file| fs::remove_file(file).unwrap());
     lose_the_bucket(service);
     assert!(run_on(stores, &restore).await.status.success());
     process.restart().unwrap();

@@ -110,6 +110,18 @@ async fn so_is_one_that_waited_for_its_span_through_a_backup_and_a_restore() {
 }
 
 #[tokio::test]
+async fn so_is_a_repeat_of_an_old_job_that_was_mended_from_its_second_copy() {
+    let service = Service::with_a_span().await;
+    let firsts = [0, 1, 2].map(|batch| service.copies_of_job(batch)[0].clone());
+    service.go_back_to_format_8(|| firsts.iter().for_each(|it| fs::remove_file(it).unwrap())).await;
+    for batch in 0..3 {
+        service.alice.status(batch).await.unwrap();
+    }
+    assert!(firsts.iter().all(|it| it.exists()));
+    assert_eq!(service.spans_for(4, [4, 1, 5, 6]).await, [&[4][..], &[1], &[5, 6]]);
+}
+
+#[tokio::test]
 async fn so_is_every_batch_while_such_a_job_cannot_be_read() {
     let service = Service::with_a_span().await;
     let ([first, second], mut sound) = (service.copies_of_job(1), Vec::new());
