@@ -6,8 +6,9 @@
 
 **Cause.** The relay took the store's own file before memory. Every other read takes memory first.
 
-**Fix.** It passes over the file of a slice that is held.
+**Fix.** It compares the file of a held slice with memory, and passes over it if they differ.
+Our first fix passed over every such file. An independent test showed that a full temporary folder then kept sound slices from the workers.
 
-**Cost.** With embedded stores, such a slice goes through a temporary file, as it does with S3.
+**Cost.** With embedded stores, each transfer of a held slice reads it once more.
 
-**Test.** `a_slice_that_is_held_is_served_whole_though_its_file_is_damaged`, in the gateway's `relay.rs`.
+**Tests.** `a_slice_that_is_held_is_served_whole_though_its_file_is_damaged` and `one_whose_file_is_sound_needs_no_temporary_file`, in the gateway's `relay.rs`.

@@ -44,15 +44,16 @@ A statement that format 8 spanned and archived has no such record, so its repeat
 
 **Test.** `a_repeat_of_what_format_8_spanned_and_archived_is_a_span_by_itself`.
 
-An independent test of the upgrade found two gaps in that fix.
+An independent test of the upgrade found three gaps in that fix.
 
 | how it showed | cause | fix |
 |---|---|---|
 | Batch 3 was proved before batch 1, which had its statement, and was kept for a span. It landed inside one. | The leader took only the statements of spanned jobs. | It takes those of proved jobs too, and compares the batches' numbers. |
 | A repeat waited for its span in a backup of format 8. After the restore it landed inside one. | The restore sealed every job in format 9, so none looked old. | `backup` and `restore` keep an earlier seal. |
+| The first copies of old jobs were lost and mended. A later repeat of one landed inside a span. | Mending sealed them in format 9. | A mended copy gets the seal of the sound one. |
 
 A restored service now pays for that reading as an upgraded one does.
-The tests are `so_is_a_kept_batch_that_repeats_what_format_8_published_and_archived` and `so_is_one_that_waited_for_its_span_through_a_backup_and_a_restore`.
+The tests are `so_is_a_kept_batch_that_repeats_what_format_8_published_and_archived`, `so_is_one_that_waited_for_its_span_through_a_backup_and_a_restore` and `so_is_a_repeat_of_an_old_job_that_was_mended_from_its_second_copy`.
 
 ## An old job that cannot be read
 

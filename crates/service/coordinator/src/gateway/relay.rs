@@ -89,17 +89,15 @@ impl Relay {
     /// A file that has the blob, and where in it the blob starts.
     async fn open(&self, store: &Blobs, source: &Source) -> anyhow::Result<(Arc<File>, u64)> {
         let spilled = || self.spilled.lock().expect("no holder panics");
-        let at_hand = || {
-            // The leader reads what it holds from memory, and would never notice a damaged file.
-            let own = store.local_file(&source.key).filter(|_| store.held(&source.key).is_none());
-            let own = own.map(|(file, start)| (Arc::new(file), start));
+        let at_hand = async || {
+            let own = own_file(store, &source.key).await;
             own.or_else(|| Some((spilled().get(&source.digest)?.upgrade()?, 0)))
         };
-        if let Some(found) = at_hand() {
+        if let Some(found) = at_hand().await {
             return Ok(found);
         }
         let (blob, _share) = self.read(store, source).await?;
-        if let Some(cached) = at_hand() {
+        if let Some(cached) = at_hand().await {
             return Ok(cached);
         }
         let spill = move || tempfile::tempfile().and_then(|mut f| f.write_all(&blob).map(|()| f));
@@ -135,6 +133,19 @@ impl Relay {
         checked.entry(key).or_insert_with(Instant::now);
         is_due
     }
+}
+
+/// The leader reads what it holds from memory, and would never notice that its file is damaged. So
+/// such a file is compared first.
+async fn own_file(store: &Blobs, key: &str) -> Option<(Arc<File>, u64)> {
+    let (file, start) = store.local_file(key)?;
+    let Some(held) = store.held(key) else { return Some((Arc::new(file), start)) };
+    let compare = move || {
+        let mut data = vec![0; held.len()];
+        let is_sound = file.read_exact_at(&mut data, start).is_ok() && data == held;
+        is_sound.then(|| (Arc::new(file), start))
+    };
+    blocking(compare).await
 }
 
 /// Checks the digest as it goes, so a worker that hangs up has cost only what it took.

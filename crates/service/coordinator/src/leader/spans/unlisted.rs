@@ -45,7 +45,7 @@ impl Leader {
             let batches = reading.next..reading.end.min(reading.next + count);
             let records = Vec::from_iter(batches.map(|batch| key::job(tenant, batch)));
             let jobs = join_all(records.iter().map(|it| self.shop.archive.glance(it))).await;
-            // Mending gives an old job the new format, so one of those does not show the end.
+            // A restore may write an old job in the new format, so one does not show the end.
             let oldest = jobs.iter().flatten().map(|(format, _)| *format).min();
             let are_listed = !reading.is_stuck && oldest >= Some(LISTED_SINCE);
             for (record, job) in records.iter().zip(jobs) {
