@@ -18,7 +18,8 @@
 **Fix.** Unless the bucket is in step with the records, a restore first adds its backup's past to its claim, in the folder `restoring`. A later restore exits with 2 if neither backup came from the other. Trying an earlier or a later backup of one history works as before. A restore that finishes deletes the folder, as it always did.
 
 At first only the two backups were compared. A second independent test restored the right *metadata store* beside that archive, with the common ancestor or with no backup, and got the wrong statement again. The store is now compared too.
+That test also restored an old bucket by itself, after a later backup of the same history had been refused. The restore took the archive to be no later than the records, and the leader then could not archive. A restore that finds such a claim now always catches up with the archive.
 
 **Cost.** One listing and one small write. After such a mistake the operator must empty the bucket. An earlier version's unfinished restore names no history, and still goes unnoticed.
 
-**Test.** `what_a_refused_restore_copied_never_passes_for_another_historys_archive`, in `api/backup/lost_bucket.rs`.
+**Tests.** `what_a_refused_restore_copied_never_passes_for_another_historys_archive` and `nor_does_it_go_unnoticed_in_a_bucket_that_is_in_step_with_older_records`, in `api/backup/lost_bucket.rs`.

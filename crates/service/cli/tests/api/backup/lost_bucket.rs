@@ -325,6 +325,34 @@ async fn what_a_refused_restore_copied_never_passes_for_another_historys_archive
     service.proved(0, 0).await;
 }
 
+#[tokio::test]
+async fn nor_does_it_go_unnoticed_in_a_bucket_that_is_in_step_with_older_records() {
+    let service = &Service::start(Shape { flags: "--recent-batches 1", ..NO_WORKERS }).await;
+    let (stores, process) = (&service.stores(), &service.cluster.coordinators[0].process);
+    service.alice.skip(0).await.unwrap();
+    process.kill();
+    let monday = service.folder.path("monday");
+    let copied =
+        std::process::Command::new("cp").arg("-a").args([&service.disk("blobs"), &monday]).status();
+    assert!(copied.unwrap().success());
+    process.restart().unwrap();
+    for batch in 1..5 {
+        service.alice.skip(batch).await.unwrap();
+    }
+    service.await_archive(&key::job("alice", 2)).await;
+    service.submit(5, 5).await.unwrap();
+    run(service, stores, 0, "backup --out tuesday").await;
+    fs::remove_dir_all(service.folder.path("tuesday/_uploads")).unwrap();
+    lose_all_records(service);
+    lose_the_bucket(service);
+    fs::remove_file(service.disk("seen-marks")).unwrap();
+    fs::rename(monday, service.disk("blobs")).unwrap();
+
+    run(service, stores, 1, "restore --replace --from tuesday").await;
+    let alone = run_on(stores, &["restore", "--replace", "--json"]).await;
+    assert!(String::from_utf8_lossy(&alone.stdout).contains("the archive is past"), "{alone:?}");
+}
+
 /// The record is as a spanned batch of that statement leaves it.
 #[tokio::test]
 async fn a_restore_gives_a_statement_the_proof_that_any_of_its_batches_has() {
