@@ -11,3 +11,9 @@
 **Cost.** One more call of the node.
 
 **Tests.** `collecting_reports_what_was_sent_though_a_post_came_after_its_reads`.
+
+## Still open
+
+A second independent test ran several `collect` commands at once. Each reported the whole pay, which was sent once. A command whose call fails does not know whether its own transaction or another's paid. We tried no fix.
+
+`collecting_reports_nothing_if_another_call_was_first` is expected to fail.

@@ -310,6 +310,28 @@ async fn collecting_reports_what_was_sent_though_a_post_came_after_its_reads() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn collecting_reports_nothing_if_another_call_was_first() {
+    let court = Court::open().await;
+    let (worker, hundred) = (court.staked().await.address(), U256::from(100));
+    court.pay(&court.payer, post(&[(worker, hundred)]), hundred).await.unwrap();
+    let earlier = court.chain.call("eth_blockNumber", serde_json::json!([])).await.unwrap();
+    court.anybody(collectCall { worker: worker.0.into() }).await.unwrap();
+    let has_tried = std::sync::atomic::AtomicBool::new(false);
+    let node = hosted(&court.chain.url, move |request: &mut serde_json::Value| {
+        let is_try = request["method"] == "eth_estimateGas";
+        let has_tried = has_tried.fetch_or(is_try, std::sync::atomic::Ordering::Relaxed);
+        if request["method"] == "eth_call" && !has_tried {
+            request["params"][1] = earlier.clone();
+        }
+        true
+    });
+    let contract = Contract::new(node.await.parse().unwrap(), court.address.0.into()).unwrap();
+    let said = within(owner::collect(&contract, &wallet(&court.stranger), None, worker)).await;
+    assert_eq!(said.unwrap(), U256::ZERO, "known issue: it reports what the other call sent");
+}
+
+#[tokio::test]
 async fn no_post_pays_twice_or_reaches_a_stake() {
     let court = Court::open().await;
     let (worker, payer) = (court.staked().await.address(), &court.payer);
