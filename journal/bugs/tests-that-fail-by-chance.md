@@ -47,3 +47,14 @@ An independent reading listed the tests that still raced.
 | A test that hung held the whole run. | It fails after 40 minutes. |
 | The test of a straggler plays its scene again if the leader paused, so it could miss a rare fault. | The same is now asserted in virtual time too, once, and with no excuse. |
 | `free_port` could give 10080, which Node.js and browsers refuse. A test of the clients failed so, and `up` could have put its dashboard there. | Ports start above it. No test forces that draw. |
+
+## Repeated under load
+
+We repeated six tests that had each failed once, on 5e98aba9. They had eight cores of a machine whose load average was 40 to 220. Each passed six times of six, which rules out only a frequent failure.
+
+- `nor_does_one_while_small_slices_share_blobs`
+- `a_bad_block_is_damage_and_writing_the_blob_again_mends_it`
+- `a_coordinator_that_has_seen_a_rehearsal_does_not_stop_production`
+- `no_damage_to_etcd_or_s3_breaks_a_promise`
+- `a_start_before_the_founding_costs_neither_syncs_nor_blobs`
+- `presigned_urls_open_one_blob_and_spread_over_live_nodes`
