@@ -8,6 +8,7 @@ use shardproof_prover::CutKey;
 
 use crate::keys;
 use crate::records::{Calculated, Statement, Stored};
+use crate::time::Time;
 
 /// The circuit and the witnesses of one run.
 #[derive(Clone)]
@@ -26,6 +27,9 @@ pub struct RunSpec {
     pub statement: Digest,
     /// Whose folder holds the slices.
     pub upload: Id,
+    /// The time whose price it is paid at: when its id was drawn. Only a run that is about to be
+    /// recorded is sure to have it.
+    pub began: Time,
     /// The lots that it pays for. Only a run that is about to be recorded has any.
     pub calculated: Option<Arc<Calculated>>,
 }

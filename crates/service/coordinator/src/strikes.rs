@@ -93,6 +93,7 @@ mod tests {
         let record = |run| RunRecord {
             calculated: None,
             fork: None,
+            began: 0,
             tenant: "alice".into(),
             batch: 0,
             first_receipt: 0,

@@ -6,6 +6,7 @@ use std::{env, fs};
 use serde_json::{Value, json};
 use serde_reflection::{Tracer, TracerConfig};
 use shardproof_accountable::{Finding, Findings, Head};
+use shardproof_circuit::Digest;
 use shardproof_coordinator::records::*;
 use shardproof_protocol::api::{Credit, Receipt, ReceiptLine, SpanMode, WorkerReceipt};
 use shardproof_protocol::{Address, Id, Identity, SignedReceipt};
@@ -69,6 +70,19 @@ fn no_record_changes_its_shape_unless_the_format_changes_its_number() {
     assert_eq!(changed, None, "add one to FORMAT, and then run this test with UPDATE_FORMAT=1");
 }
 
+/// As 507f417b wrote them, the first without the field that it left out when that was false.
+#[test]
+fn an_upload_of_format_9_has_no_time() {
+    let statement = Statement { circuit: Digest([1; 32]), witnesses: 1, digest: Digest([2; 32]) };
+    let seen = encode(&("north", 5u64, statement, 60u64));
+    for (bytes, is_unseen) in [(seen.clone(), false), ([&seen[..], &[1]].concat(), true)] {
+        let old: UploadRecord = decode(&bytes).unwrap();
+        assert_eq!((old.allowance, old.is_unseen, old.began), (60, is_unseen, 0));
+        let new: UploadRecord = decode(&encode(&UploadRecord { began: 1, ..old })).unwrap();
+        assert_eq!((new.is_unseen, new.began), (is_unseen, 1));
+    }
+}
+
 /// A signature cannot be traced, so a receipt is pinned by its bytes.
 #[test]
 fn a_receipt_is_stored_as_it_was_before_it_had_costs_and_then_those() {
@@ -76,7 +90,7 @@ fn a_receipt_is_stored_as_it_was_before_it_had_costs_and_then_those() {
     let without = Receipt {
         cell: 0,
         number: 7,
-        previous: Some(shardproof_circuit::Digest([1; 32])),
+        previous: Some(Digest([1; 32])),
         history: Id([2; 16]),
         tenant: "north".into(),
         batch: 5,

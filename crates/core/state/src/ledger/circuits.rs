@@ -169,6 +169,17 @@ impl Ledger {
     ) -> Result<RunSpec, ApiError> {
         let key = self.circuit(&job.tenant, circuit)?;
         let cut = self.tenants[owner_of(&job.tenant)].circuits[&circuit].key;
-        Ok(RunSpec { job, circuit, cut, key, witnesses, statement, upload, calculated: None })
+        let began = self.uploads.get(&job.run).map_or(self.now, |open| open.record.began);
+        Ok(RunSpec {
+            job,
+            circuit,
+            cut,
+            key,
+            witnesses,
+            statement,
+            upload,
+            began,
+            calculated: None,
+        })
     }
 }

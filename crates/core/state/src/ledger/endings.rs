@@ -11,7 +11,7 @@ use crate::{
     proofs::Proved,
     records::{Calculated, Cause, Effort, FailureRecord, JobRecord, Stage, Stored, key, put},
     spec::RunSpec,
-    time::{MILLISECOND, SECOND},
+    time::{MILLISECOND, SECOND, Time},
 };
 
 impl Ledger {
@@ -212,19 +212,20 @@ impl Ledger {
         job: JobRecord,
         writes: Vec<Write>,
     ) -> Result<(), ApiError> {
-        self.start_with_lots(name, job, writes, None)
+        self.start_with_lots(name, self.now, job, writes, None)
     }
 
     /// Only a job that runs at once may have `lots`.
     pub(super) fn start_with_lots(
         &mut self,
         name: JobName,
+        began: Time,
         mut job: JobRecord,
         writes: Vec<Write>,
         lots: Option<Arc<Calculated>>,
     ) -> Result<(), ApiError> {
         let mut starts = self.run_of(name.clone(), &job)?;
-        starts.0.calculated = lots;
+        (starts.0.began, starts.0.calculated) = (began, lots);
         let JobName { tenant, batch, run } = name;
         (job.stage, job.runs) = (Stage::Live { run }, job.runs + 1);
         let statement = job.statement.expect("a job with a witness has a statement");

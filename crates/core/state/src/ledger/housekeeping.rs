@@ -108,7 +108,14 @@ impl Ledger {
         let is_unseen = is_unseen || !is_promised;
         let (id, record) = (
             self.fresh_id(),
-            UploadRecord { tenant: tenant.into(), batch, statement, allowance, is_unseen },
+            UploadRecord {
+                tenant: tenant.into(),
+                batch,
+                statement,
+                allowance,
+                is_unseen,
+                began: self.now,
+            },
         );
         self.commit(vec![put(key::upload(id), &record)]);
         self.uploads.entry(id).or_insert(OpenUpload::new(self.now, record)).is_promised =

@@ -157,7 +157,14 @@ impl Ledger {
         check_shape(&*self.circuit(tenant, statement.circuit)?, statement.witnesses, public.len())?;
         self.check_plan(tenant, batch, statement)?;
         let allowance = deadline_s.unwrap_or(u64::MAX).min(self.limits.deadline) * SECOND;
-        let record = UploadRecord { tenant: tenant.into(), batch, statement, allowance, is_unseen };
+        let record = UploadRecord {
+            tenant: tenant.into(),
+            batch,
+            statement,
+            allowance,
+            is_unseen,
+            began: self.now,
+        };
         // This may be a try from before the cancel that arrives late. Nobody submits its upload then.
         let is_cancelled =
             |job: &JobRecord| matches!(&job.stage, Stage::Failed(f) if f.cause == Cause::Cancelled);
@@ -306,9 +313,10 @@ impl Ledger {
         }
         match witness {
             Ok(_) => {
-                let run = if keeps_early { id } else { self.fresh_id() };
+                let (run, began) =
+                    if keeps_early { (id, upload.began) } else { (self.fresh_id(), self.now) };
                 let name = JobName { tenant: tenant.into(), batch, run };
-                self.start_with_lots(name, job, writes, lots)?;
+                self.start_with_lots(name, began, job, writes, lots)?;
             }
             Err(failure) => {
                 job.runs += 1;

@@ -84,8 +84,11 @@ pub struct UploadRecord {
     /// How long the job may take once acknowledged.
     pub allowance: Time,
     /// Whether nobody is told its id, or which slices it has. Nobody could resume it, so it ends with its leader.
-    #[serde(deserialize_with = "none_at_the_end", skip_serializing_if = "std::ops::Not::not")]
+    #[serde(deserialize_with = "none_at_the_end")]
     pub is_unseen: bool,
+    /// When it was opened, which is when a run with its id began. It is zero before format 10.
+    #[serde(deserialize_with = "none_at_the_end")]
+    pub began: Time,
 }
 
 /// The witness that a job was given.

@@ -44,6 +44,10 @@ pub struct RunRecord {
     /// The service's latest fork when it began.
     #[serde(deserialize_with = "none_at_the_end")]
     pub fork: Option<Id>,
+    /// When its id was drawn, so every record of one run has the same, even across a restore.
+    /// It is zero if that was before format 10.
+    #[serde(deserialize_with = "none_at_the_end")]
+    pub began: Time,
 }
 
 /// Enough to replay a run's requests once its job has moved on.
@@ -76,6 +80,7 @@ impl RunRecord {
             statement: spec.statement,
             calculated: spec.calculated.as_deref().cloned(),
             fork: None,
+            began: spec.began,
         }
     }
 

@@ -292,7 +292,7 @@ impl Copier {
     /// The record of a spanned statement follows from its job, so it is made even if `from` lacks it.
     async fn note_spanned(&self, record: &str) -> Result<()> {
         let is_there = self.present.contains(&format!("archive/{record}"));
-        if self.from.is_some() && self.format == FORMAT && !is_there {
+        if self.from.is_some() && self.format >= 9 && !is_there {
             self.archive_in(&self.to).add(record, &encode(&Stored::NO_PROOF)).await?;
         }
         Ok(())

@@ -160,9 +160,10 @@ fn open_doubts(task: &Audit) -> Result<Vec<(Request, Vec<Testimony>)>, Setback> 
 }
 
 fn spec(task: &Audit, key: &[u8], upload: Id) -> Result<RunSpec, Setback> {
-    let RunRecord { tenant, batch, inputs, outline, statement, .. } = task.journal.record.clone();
+    let RunRecord { tenant, batch, inputs, outline, statement, began, .. } =
+        task.journal.record.clone();
     let RunInputs { circuit, cut, .. } = inputs;
     let key = Arc::new(CutKey::from_bytes(key).map_err(Setback::lost)?);
     let (job, witnesses) = (JobName { tenant, batch, run: task.run }, outline.stacking.witnesses);
-    Ok(RunSpec { job, circuit, cut, key, witnesses, statement, upload, calculated: None })
+    Ok(RunSpec { job, circuit, cut, key, witnesses, statement, upload, began, calculated: None })
 }

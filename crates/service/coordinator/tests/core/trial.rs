@@ -123,6 +123,7 @@ impl Trial {
         Self {
             spec: RunSpec {
                 calculated: None,
+                began: 0,
                 job: job(),
                 circuit: CIRCUIT,
                 cut: Digest::of(&cut_key),

@@ -1,4 +1,4 @@
-//! Taking over from formats 7 and 8.
+//! Taking over from formats 7 to 9.
 //!
 //! Their records, marks and archive are read as they are, so the first commit of a term is the whole
 //! upgrade. From then on the version that wrote them refuses the stores.

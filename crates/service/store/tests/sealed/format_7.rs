@@ -1,4 +1,4 @@
-//! Stores, marks and backups of formats 7 and 8.
+//! Stores, marks and backups of formats 7 to 9.
 
 use shardproof_store::{Envelope, Error, FORMAT, MARKS, Snapshot, Write};
 
@@ -40,8 +40,8 @@ async fn lose(stores: &Stores, key: &str) {
 }
 
 #[tokio::test]
-async fn a_store_of_format_7_or_8_is_mended_from_its_marks_and_taken_over() {
-    for format in [7, 8] {
+async fn a_store_of_format_7_or_later_is_mended_from_its_marks_and_taken_over() {
+    for format in 7..FORMAT {
         let stores = in_format(format).await;
         lose(&stores, "job/0").await;
         assert_eq!(stores.records().await, jobs());
@@ -52,7 +52,7 @@ async fn a_store_of_format_7_or_8_is_mended_from_its_marks_and_taken_over() {
 
 #[tokio::test(start_paused = true)]
 async fn its_marks_alone_restore_it() {
-    for format in [7, 8] {
+    for format in 7..FORMAT {
         let stores = in_format(format).await;
         let all = stores.raw.scan("").await.unwrap().into_iter().map(|(key, _)| Write::Delete(key));
         stores.raw.commit(all.collect()).await.unwrap();
@@ -64,7 +64,7 @@ async fn its_marks_alone_restore_it() {
 
 #[tokio::test]
 async fn its_backup_is_whole_and_in_its_format_and_changes_neither_store() {
-    for format in [7, 8] {
+    for format in 7..FORMAT {
         let stores = in_format(format).await;
         lose(&stores, "job/0").await;
         let contents = async || (stores.raw.scan("").await, stores.blobs.list("").await);
