@@ -1,6 +1,8 @@
 //! The marks and the archive in the bucket.
 
-use shardproof_store::{Archive, Error, MARKS, REBUILT, Term, Write};
+use std::time::Duration;
+
+use shardproof_store::{Archive, Blobs, Error, MARKS, REBUILT, Sealed, Term, Write};
 
 use crate::rig::{Stores, put};
 
@@ -62,6 +64,22 @@ async fn an_archived_record_is_never_replaced_by_other_sound_bytes() {
     assert_eq!(archive.get("job/0").await, Ok("first".into()));
 }
 
+/// Keeps the term marking until the bucket has at most so many marks, and returns how many.
+async fn tidied_to(most: usize, stores: &Stores, term: &Sealed) -> usize {
+    let tidied = async {
+        loop {
+            match stores.blobs.list(MARKS).await.unwrap().len() {
+                count if count <= most => return count,
+                _ => tokio::time::sleep(Duration::from_millis(50)).await,
+            }
+        }
+    };
+    tokio::select! {
+        end = term.keep_marking() => panic!("{end}"),
+        count = tokio::time::timeout(Duration::from_secs(60), tidied) => count.expect("they stay"),
+    }
+}
+
 #[tokio::test]
 async fn old_marks_are_deleted() {
     let stores = Stores::new().await;
@@ -69,8 +87,25 @@ async fn old_marks_are_deleted() {
     for _ in 0..300 {
         term.mark().await.unwrap();
     }
-    assert!((64..=128).contains(&stores.blobs.list("deployment").await.unwrap().len()));
+    assert!(tidied_to(128, &stores, &term).await >= 64);
     stores.open().await.unwrap();
+}
+
+#[tokio::test]
+async fn a_term_begins_before_the_old_marks_are_deleted() {
+    let stores = Stores { blobs: Blobs::in_memory(), ..Stores::new().await };
+    let (term, _) = stores.open().await.unwrap();
+    // A checkpoint of this size lasts for 500 marks.
+    for job in 0..8 {
+        term.commit(vec![put(&format!("job/{job}"), vec![0; 256 << 10])]).await.unwrap();
+    }
+    for _ in 0..450 {
+        term.mark().await.unwrap();
+    }
+    let before = stores.blobs.list(MARKS).await.unwrap().len();
+    let (term, _) = stores.open().await.unwrap();
+    assert_eq!(stores.blobs.list(MARKS).await.unwrap().len(), before + 1);
+    tidied_to(before - 128, &stores, &term).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -109,7 +144,7 @@ async fn nor_does_one_that_is_emptied_of_all_but_its_latest_marks() {
     for name in listed {
         stores.blobs.delete(&name).await.unwrap();
     }
-    let end = tokio::time::timeout(std::time::Duration::from_secs(10), term.keep_marking()).await;
+    let end = tokio::time::timeout(Duration::from_secs(10), term.keep_marking()).await;
     assert!(matches!(end, Ok(Error::Refused(_))), "the leader goes on");
     assert!(matches!(stores.open().await, Err(Error::Refused(_))), "the next one does");
 }
