@@ -24,6 +24,7 @@ const SETTLING: Duration = Duration::from_millis(500);
 pub type Finding = (String, Result<String, Error>);
 
 /// Checks each endpoint by itself, and then the bucket as a coordinator uses it.
+#[crate::boxed]
 pub async fn check_up(config: &StoreConfig) -> Result<Vec<Finding>, Error> {
     let (blobs, mut findings) = (config.open().await?.1, Vec::new());
     for url in &config.etcd {

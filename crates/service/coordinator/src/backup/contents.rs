@@ -417,7 +417,7 @@ impl Copier {
         names: &[String],
         longest: u64,
         need: Need,
-        is_sound: impl Fn(&Bytes) -> bool,
+        is_sound: impl Fn(&Bytes) -> bool + Sync,
     ) -> Result<Option<Bytes>, Error> {
         let (mut found, mut missing) = (None, Vec::new());
         for name in names {
@@ -445,7 +445,7 @@ impl Copier {
         blobs: &Blobs,
         name: &str,
         longest: u64,
-        is_sound: impl Fn(&Bytes) -> bool,
+        is_sound: impl Fn(&Bytes) -> bool + Sync,
     ) -> Result<Option<Bytes>, Error> {
         if std::ptr::eq(blobs, &self.to) && !self.present.contains(whole(name)) {
             return Ok(None);

@@ -63,6 +63,7 @@ impl Blobs {
     }
 
     /// Like `put`, but a sound blob is left alone: on S3 each put would keep one more.
+    #[crate::boxed]
     pub async fn ensure(&self, key: &str, bytes: Bytes) -> Result<(), Error> {
         let digest = blake3::hash(&bytes);
         let size = bytes.len() as u64 + self.s3().map_or(0, |_| overhead(key));
@@ -75,6 +76,7 @@ impl Blobs {
     }
 
     /// Writes again each plain copy under `prefix`, if its blob is named by its digest.
+    #[crate::boxed]
     pub async fn invert_copies(&self, prefix: &str) -> Result<(), Error> {
         if self.s3().is_none() {
             return Ok(());

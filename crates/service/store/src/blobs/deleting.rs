@@ -10,6 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use object_store::ObjectStoreExt;
 
+use super::reading::IsSound;
 use super::{Backend, Blobs, Objects, parse};
 use crate::Error;
 
@@ -33,6 +34,7 @@ pub(super) fn insured_by(name: &str) -> Option<&str> {
 
 impl Blobs {
     /// Must come before any of these keys is [retired](Self::retire). `now` is the time since 1970.
+    #[crate::boxed]
     pub async fn announce_deletes(&self, keys: &[String], now: Duration) -> Result<(), Error> {
         let list = keys.join("\n");
         let name = format!("{ANNOUNCED}/{}-{}", day(now), blake3::hash(list.as_bytes()));
@@ -54,6 +56,7 @@ impl Blobs {
     }
 
     /// Those of `keys` for which a delete may still be on its way.
+    #[crate::boxed]
     pub async fn threatened(
         &self,
         keys: BTreeSet<String>,
@@ -77,7 +80,11 @@ impl Blobs {
     }
 
     /// Makes a stored blob outlast every delete that has been sent so far.
-    pub async fn insure(&self, key: &str, is_sound: impl Fn(&Bytes) -> bool) -> Result<(), Error> {
+    pub async fn insure(
+        &self,
+        key: &str,
+        is_sound: impl Fn(&Bytes) -> bool + Sync,
+    ) -> Result<(), Error> {
         let folder = format!("{INSURED}/{key}");
         let (earlier, bytes) = (self.list(&folder).await?, self.get_if(key, is_sound).await?);
         self.put(&format!("{folder}/{:032x}", rand::random::<u128>()), bytes).await?;
@@ -91,11 +98,11 @@ impl Blobs {
     pub(super) async fn claim_insurance(
         &self,
         key: &str,
-        is_sound: impl Fn(&Bytes) -> bool,
+        is_sound: &IsSound<'_>,
     ) -> Result<Bytes, Error> {
         if REUSED.iter().any(|folder| key.starts_with(folder)) {
             for name in self.list(&format!("{INSURED}/{key}")).await? {
-                let bytes = match self.get_under(&name, &is_sound).await {
+                let bytes = match self.get_under(&name, is_sound).await {
                     Err(loss) if loss.is_loss() => continue,
                     bytes => bytes?,
                 };
@@ -108,6 +115,7 @@ impl Blobs {
     }
 
     /// It succeeds if there is no such blob. Nothing fences it, so it may land after a later write.
+    #[crate::boxed]
     pub async fn delete(&self, key: &str) -> Result<(), Error> {
         self.counters.add("delete", key, 0);
         let key = &parse(key)?;

@@ -8,6 +8,7 @@ pub const GIVEN_UP: &str = "given-up";
 impl Blobs {
     /// Whether this blob, or the one that it is a copy of, has a note. For a folder, whether any blob in
     /// it has. False if the store does not say.
+    #[crate::boxed]
     pub async fn is_given_up(&self, key: &str) -> bool {
         let first = key.trim_end_matches(copies::SUFFIX).replacen("archive/copy/", "archive/", 1);
         self.list(&format!("{GIVEN_UP}/{first}")).await.is_ok_and(|notes| !notes.is_empty())

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use shardproof_writes::PACK_INFIX;
 
 use super::deleting::insured_by;
+use super::reading::IsSound;
 use super::{Backend, Blobs, copies, copy_key, split_key};
 use crate::Error;
 
@@ -35,25 +36,25 @@ impl Blobs {
     pub(super) async fn get_mirrored(
         &self,
         part: &str,
-        is_sound: impl Fn(&Bytes) -> bool,
+        is_sound: &IsSound<'_>,
     ) -> Result<Bytes, Error> {
         let (key, hurried) = (split_key(part).0, self.hasty().impatient());
-        let failure = match hurried.get_under(part, &is_sound).await {
+        let failure = match hurried.get_under(part, is_sound).await {
             Ok(bytes) => return Ok(bytes),
             Err(failure) => failure,
         };
         let (copy, mirrored) = (copy_key(key), part.replacen(key, &copy_key(key), 1));
-        let bytes = match hurried.get_under(&mirrored, &is_sound).await {
+        let bytes = match hurried.get_under(&mirrored, is_sound).await {
             Ok(bytes) => bytes,
             Err(_) => {
-                let reads = [part, &mirrored].map(|it| self.get_under(it, &is_sound));
+                let reads = [part, &mirrored].map(|it| self.get_under(it, is_sound));
                 let [first, second] = reads;
                 let (first, second) = futures::join!(first, second);
                 return first.or_else(|first| second.map_err(|it| copies::worse(first, it)));
             }
         };
         let is_whole = |pack: &Bytes| key.ends_with(&*blake3::hash(pack).to_hex());
-        let mend = async { self.write(key, hurried.get_under(&copy, is_whole).await?).await };
+        let mend = async { self.write(key, hurried.get_under(&copy, &is_whole).await?).await };
         let mended = mend.await.is_ok();
         tracing::warn!(mended, "{failure}, so its copy was read");
         Ok(bytes)

@@ -173,6 +173,7 @@ impl Blobs {
     }
 
     /// Whether the store answers us. It takes one round trip.
+    #[crate::boxed]
     pub async fn probe(&self) -> Result<(), Error> {
         let ask = |objects: Objects| async move {
             match objects.get(&"probe".into()).await.map_err(Error::from) {
@@ -186,6 +187,7 @@ impl Blobs {
 
     /// Returns once the bytes are durable. A reader sees all of them or none.
     /// They replace any other bytes under this key.
+    #[crate::boxed]
     pub async fn put(&self, key: &str, bytes: Bytes) -> Result<(), Error> {
         // The copy comes first, so that whoever finds the blob can rely on both.
         if self.is_mirrored(key) {
@@ -194,6 +196,7 @@ impl Blobs {
         self.write_or_make_room(key, bytes).await
     }
 
+    #[crate::boxed]
     async fn write(&self, key: &str, bytes: Bytes) -> Result<(), Error> {
         let name = parse(key)?;
         let bytes = &if self.s3().is_some() { copies::as_stored(key, bytes) } else { bytes };
@@ -223,17 +226,20 @@ impl Blobs {
     }
 
     /// The full keys of all blobs under `prefix`, at any depth, sorted.
+    #[crate::boxed]
     pub async fn list(&self, prefix: &str) -> Result<Vec<String>, Error> {
         Ok(self.names(&parse(prefix)?, None).await?.into_iter().map(String::from).collect())
     }
 
     /// Those of [`Self::list`] that sort after `start`.
+    #[crate::boxed]
     pub async fn list_after(&self, prefix: &str, start: &str) -> Result<Vec<String>, Error> {
         let names = self.names(&parse(prefix)?, Some(parse(start)?)).await?;
         Ok(names.into_iter().map(String::from).collect())
     }
 
     /// The bare names of the folders directly under `prefix`, sorted.
+    #[crate::boxed]
     pub async fn folders(&self, prefix: &str) -> Result<Vec<String>, Error> {
         self.counters.add("list", prefix, 0);
         let prefix = &parse(prefix)?;
@@ -246,6 +252,7 @@ impl Blobs {
 
     /// Deletes every blob under `prefix`. Some may linger on a node that is behind, or be back
     /// after a crash, so collect repeatedly.
+    #[crate::boxed]
     pub async fn delete_prefix(&self, prefix: &str) -> Result<(), Error> {
         let prefix = &parse(prefix)?;
         if prefix.as_ref().is_empty() {
@@ -275,12 +282,14 @@ impl Blobs {
     ///
     /// The store is not asked. The URL names one node, and fails if that node is behind. Our Garage
     /// serves it only a few times.
+    #[crate::boxed]
     pub async fn presign_get(&self, key: &str, ttl: Duration) -> Option<String> {
         let (blob, range) = split_key(key);
         S3::presign_get(&self.s3()?.best(), &parse(blob).ok()?, range, URL_USES, ttl).await.ok()
     }
 
     /// As `presign_get`, for writing a blob of exactly this length with an HTTP PUT.
+    #[crate::boxed]
     pub async fn presign_put(&self, key: &str, bytes: u64, ttl: Duration) -> Option<String> {
         self.s3()
             .filter(|_| !self.is_short_of_room())?

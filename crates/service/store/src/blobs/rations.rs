@@ -24,6 +24,7 @@ const USED_UP: &str = "This URL is used up";
 impl Blobs {
     /// As [`Self::presign_get`], if [`Self::find_rations`] has found an endpoint that serves a URL
     /// only a few times.
+    #[crate::boxed]
     pub async fn presign_rationed_get(&self, key: &str, ttl: Duration) -> Option<String> {
         let (s3, (blob, range)) = (self.s3()?, split_key(key));
         let node = {
@@ -35,6 +36,7 @@ impl Blobs {
     }
 
     /// Asks each endpoint until it is seen to limit a URL's uses.
+    #[crate::boxed]
     pub async fn find_rations(&self) {
         let Some(s3) = self.s3() else { return };
         let ask = async |node: &Node| {
@@ -55,6 +57,7 @@ impl Blobs {
     }
 
     /// Returns once that has found an endpoint, or has asked them all.
+    #[crate::boxed]
     pub async fn first_rations(&self) {
         if let Some(s3) = self.s3() {
             let _ = s3.rationing.subscribe().wait_for(Option::is_some).await;

@@ -58,12 +58,14 @@ impl Blobs {
     }
 
     /// Whether the bucket promptly takes a small blob from this process.
+    #[crate::boxed]
     pub async fn takes_writes(&self) -> bool {
         self.spare().is_none() || self.takes_a_write_within(PROMPTLY).await
     }
 
     /// Whether it has taken nothing for twice as long, and does not now. The margin keeps a bucket
     /// that is slow for everybody from seeming sound to one process, and shut to another.
+    #[crate::boxed]
     pub async fn takes_no_writes(&self) -> bool {
         let since = self.spare().and_then(|spare| *spare.unwritten_since.borrow());
         since.is_some_and(|(since, _)| since.elapsed() > 2 * PROMPTLY)
@@ -91,6 +93,7 @@ impl Blobs {
 
     /// Learns whether an earlier leader has given the reserve up. If the bucket does not say,
     /// tenants wait until [`Self::keep_reserve`] finds out.
+    #[crate::boxed]
     pub async fn recall_reserve(&self) {
         let is_given_up =
             |all: Vec<String>| all.contains(&MADE.into()) && !all.iter().any(|it| is_reserve(it));
@@ -100,6 +103,7 @@ impl Blobs {
     }
 
     /// Makes the reserve, if it is not whole and there is room. Only a leader calls this.
+    #[crate::boxed]
     pub async fn keep_reserve(&self, has_live_jobs: bool) -> Result<(), Error> {
         let Some(spare) = self.spare() else { return Ok(()) };
         let shortages = spare.shortages.load(SeqCst);

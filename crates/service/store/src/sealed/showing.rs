@@ -115,6 +115,7 @@ impl Sealed {
 
     /// Returns once a mark holds every commit made so far. Callers share marks, which are written
     /// only while [`Self::keep_marking`] is polled. It fails if the next mark does.
+    #[crate::boxed]
     pub async fn await_mark(&self) -> Result<(), Error> {
         let (needed, now) = (self.progress().changes, Instant::now());
         self.await_changes(needed).await?;
@@ -122,6 +123,7 @@ impl Sealed {
     }
 
     /// The same, for a caller that has something else to do if the last mark has failed.
+    #[crate::boxed]
     pub async fn await_mark_unless_failing(&self) -> Result<(), Error> {
         self.await_mark_through(self.changes()).await
     }
@@ -137,6 +139,7 @@ impl Sealed {
     }
 
     /// As [`Self::await_mark_unless_failing`], for the first so many [`Self::changes`] alone.
+    #[crate::boxed]
     pub async fn await_mark_through(&self, changes: u64) -> Result<(), Error> {
         let now = Instant::now();
         self.progress().failure.clone().map_or(Ok(()), Err)?;
@@ -145,6 +148,7 @@ impl Sealed {
     }
 
     /// The same for these records alone. If the bucket takes no mark, it returns those that wait.
+    #[crate::boxed]
     pub async fn await_mark_of(
         &self,
         keys: RangeInclusive<String>,
@@ -176,6 +180,7 @@ impl Sealed {
     }
 
     /// The records as a restore would find them now, unless the latest mark cannot be read.
+    #[crate::boxed]
     pub async fn marked_records(&self) -> Result<Option<Pairs>, Error> {
         let from = self.progress().confirmed.number;
         let found = self.marks.ours(&marks::list(&self.marks.blobs, from).await?);

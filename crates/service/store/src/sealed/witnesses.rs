@@ -60,6 +60,7 @@ impl Sealed {
 
     /// Fails if the token shows that the stores have lost some of their past. No term leads on them
     /// after that, until a restore.
+    #[crate::boxed]
     pub async fn hear(&self, token: &str, secret: &[u8; 32]) -> Result<(), Error> {
         let parse = || {
             let number = u64::from_str_radix(token.get(16..32)?, 16).ok()?;
