@@ -42,7 +42,7 @@ pub use self::{
     core::Policy,
     core_time::CoreTime,
     driver::recover,
-    leader::{Leader, Opened, Session, Tab, Witness},
+    leader::{Committed, Leader, Marked, Opened, Session, Tab, Witness},
     node::Node,
     opening::worth,
     restore::{Prepared, Restore, Restored},

@@ -74,7 +74,7 @@ mod tests {
                 let statement = Statement::new(CIRCUIT, 1, &cut.public);
                 core.ledger(|l| l.open("tenant", 0, statement, cut.public, None, &Prior::default()))
             };
-            let is_open = leader.call(open).await.is_ok_and(|opened| opened.is_ok());
+            let is_open = leader.call(open).await.provisional().is_ok_and(|opened| opened.is_ok());
             if !is_open {
                 leader.ended().await;
             }

@@ -238,7 +238,8 @@ async fn check_history(
         let needless = || refuse(ErrorCode::BadRequest, "`after` needs the `from` that follows it");
         return after.map_or(Ok(()), |_| Err(needless()));
     };
-    let head = leader.call(|core| core.proving(|proving| proving.feed_head())).await?;
+    let head =
+        leader.call(|core| core.proving(|proving| proving.feed_head())).await.provisional()?;
     let ours = match after {
         _ if from > head.count => format!("has only {} receipts", head.count),
         Some(digest) if !comes_before(leader, digest, from, head).await? => {

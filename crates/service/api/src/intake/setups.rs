@@ -191,7 +191,7 @@ impl Intake {
     pub async fn key_making(&self, tenant: &str) -> Result<KeyMaking, ApiError> {
         let (leader, tenant) = (self.node.leader()?, tenant.to_owned());
         let read = move |l: &mut Ledger| l.read(&tenant, |l| Ok(l.circuit_lives(&tenant)));
-        let lives = leader.call(|core| core.ledger(read)).await??;
+        let lives = leader.call(|core| core.ledger(read)).await.provisional()??;
         let show = |it: &Setup| SetupInfo { scheme: it.scheme(), log_rows: it.log_rows() };
         Ok(KeyMaking {
             setups: self.registrar.setups.all.iter().map(show).collect(),

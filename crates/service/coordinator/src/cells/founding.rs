@@ -118,7 +118,8 @@ impl Cells {
             let report = report().ok_or_else(|| unavailable(why()))?;
             leader
                 .call(move |core| core.ledger(|it| it.adopt_homes(cell, &report.directory)))
-                .await?;
+                .await
+                .provisional()?;
         }
         Ok(())
     }

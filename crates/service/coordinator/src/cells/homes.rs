@@ -212,7 +212,7 @@ mod tests {
                 &prior,
             )
         };
-        leader.call(|core| core.ledger(submit)).await.unwrap().unwrap();
+        leader.call(|core| core.ledger(submit)).await.provisional().unwrap().unwrap();
         leader
     }
 
@@ -223,7 +223,12 @@ mod tests {
         let mut need = async || homes.round(&leader, &vitals, vec![None]).await.unwrap().need;
         assert!(need().await == Need::Idle);
 
-        leader.call(|core| core.ledger(|it| it.prove_alone("north", 0))).await.unwrap().unwrap();
+        leader
+            .call(|core| core.ledger(|it| it.prove_alone("north", 0)))
+            .await
+            .provisional()
+            .unwrap()
+            .unwrap();
         let starves = async {
             while need().await != Need::Starved {
                 tokio::time::sleep(Duration::from_millis(10)).await;
@@ -235,7 +240,12 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_leader_that_lacks_cpu_neither_lends_nor_borrows() {
         let leader = leader_with_a_batch_that_waits().await;
-        leader.call(|core| core.ledger(|it| it.prove_alone("north", 0))).await.unwrap().unwrap();
+        leader
+            .call(|core| core.ledger(|it| it.prove_alone("north", 0)))
+            .await
+            .provisional()
+            .unwrap()
+            .unwrap();
         let (mut homes, vitals) = (Homes::new(0, [0; 32], Demand::default()), Vitals::default());
         tokio::time::sleep(2 * SETTLING).await;
         let poor = Muster { workers: 1, movable: [1, 0], need: Need::Busy, ..Muster::default() };

@@ -103,7 +103,7 @@ impl Liaison<'_> {
                 let adopt = move |core: &mut Core| {
                     core.ledger(|it| it.adopt_homes(cell, &theirs.directory))
                 };
-                self.leader.call(adopt).await?;
+                self.leader.call(adopt).await.provisional()?;
                 if cell == 0 {
                     *self.history() = Some(register.history);
                 }
@@ -150,7 +150,7 @@ impl Liaison<'_> {
             let is_posted =
                 |(it, at): &(Register, Instant)| *it == draft && at.elapsed() < REPOSTING_PERIOD;
             if !posted.as_ref().is_some_and(is_posted) {
-                self.leader.call(|_| ()).await?;
+                self.leader.confirm_term().await?;
                 // While the bucket takes no mark, the former register stands.
                 if self.term.await_mark().await.is_ok() {
                     let mut status = self.status.lock().await;

@@ -247,7 +247,7 @@ impl Cells {
                 true => Some(ledger.place(&tenant, &away)),
                 false => ledger.home(&tenant),
             };
-            home = leader.call(|core| core.ledger(place)).await?;
+            home = leader.call(|core| core.ledger(place)).await.provisional()?;
         }
         if let Some(cell @ 1..) = home {
             let is_ready = || {

@@ -11,7 +11,8 @@ use shardproof_protocol::{Address, Hello, Order};
 use shardproof_store::{Error, Unmarked};
 use tokio::sync::mpsc;
 
-use super::{Leader, Result, Session, folder, unavailable};
+use super::durability::{Marked, cut, folder, only};
+use super::{Leader, Result, Session, unavailable};
 use crate::{core::Core, proving::Proving, records::key};
 
 fn names(verdicts: &[String], worker: Address) -> bool {
@@ -44,14 +45,15 @@ impl Leader {
             Ok(Session { leader, id, handing_in })
         });
         let session: Result<Session> = session.await?;
-        self.call(|_| ()).await?;
-        if session.as_ref().is_err_and(|refusal| refusal.code == ErrorCode::Forbidden)
-            && let Some(Unmarked { keys, why }) = self.unmarked(folder(key::VERDICTS)).await?
-            && names(&keys, address)
-        {
-            return Err(unavailable(why));
+        let is_forbidden = session.as_ref().is_err_and(|it| it.code == ErrorCode::Forbidden);
+        let session = self.call(|_| ()).await.map(|()| session);
+        if !is_forbidden {
+            return session.flatten().provisional();
         }
-        session
+        let refusal = session.marked_part(folder(key::VERDICTS), |_, Unmarked { keys, why }| {
+            if names(&keys, address) { Err(unavailable(why)) } else { Ok(()) }
+        });
+        refusal.await?.into_inner()
     }
 
     /// Those who are connected, those who have lately gone, and every convict.
@@ -62,11 +64,12 @@ impl Leader {
 
     /// The same, without the convicts of any page of verdicts that cannot be read yet.
     pub async fn known_workers(&self) -> Result<Vec<WorkerStatus>> {
-        let mut all = self.call(|core| core.fleet(|fleet| fleet.workers())).await?;
-        if let Some(Unmarked { keys, .. }) = self.unmarked(folder(key::VERDICTS)).await? {
-            all.retain(|worker| !names(&keys, worker.address));
-        }
-        Ok(all)
+        let all = self.call(|core| core.fleet(|fleet| fleet.workers())).await;
+        let all = all.marked_part(folder(key::VERDICTS), |all, unmarked| {
+            all.retain(|worker| !names(&unmarked.keys, worker.address));
+            Ok(())
+        });
+        all.await.map(Marked::into_inner)
     }
 
     /// At most `limit` entries of the feed, from this number on.
@@ -78,26 +81,32 @@ impl Leader {
             let unread = unread.map(|(at, page)| (at, check_read(Some(page))));
             (it.verdicts(from, limit), lost.into_iter().chain(unread).min_by_key(|gap| gap.0))
         };
-        let (mut page, gap) = self.call(move |core| core.proving(read)).await?;
-        // A reader must not pass a verdict that is missing, until the operator has given it up.
-        if let Some((number, refusal)) = gap {
-            page.retain(|verdict| verdict.number < number);
-            if page.is_empty() {
-                refusal?;
+        let page = self.call(move |core| core.proving(read)).await.map(|(mut page, gap)| {
+            // A reader must not pass a verdict that is missing, until the operator has given it up.
+            if let Some((number, refusal)) = gap {
+                page.retain(|verdict| verdict.number < number);
+                if page.is_empty() {
+                    refusal?;
+                }
             }
-        }
-        self.cut(folder(key::VERDICTS), &mut page, |verdict| verdict.number).await.and(Ok(page))
+            Ok(page)
+        });
+        let page = page.flatten().marked_part(folder(key::VERDICTS), |page, unmarked| {
+            cut(page, unmarked, |verdict| verdict.number).map(drop)
+        });
+        page.await.map(Marked::into_inner)
     }
 
     /// The verdict that has this evidence.
     pub async fn verdict_with(&self, evidence: Digest) -> Result<Option<VerdictSummary>> {
         let unread = self.unread_page().await?;
-        let all = self.call(|core| core.proving(|proving| proving.verdicts(0, usize::MAX))).await?;
-        let Some(verdict) = all.into_iter().find(|verdict| verdict.evidence == evidence) else {
-            return check_read(unread).and(Ok(None));
-        };
-        let key = key::verdict(verdict.number, verdict.worker);
-        self.show(key.clone()..=key).await.and(Ok(Some(verdict)))
+        let all = self.call(|core| core.proving(|proving| proving.verdicts(0, usize::MAX))).await;
+        let found = all.map(|all| all.into_iter().find(|verdict| verdict.evidence == evidence));
+        let record = |it: &VerdictSummary| only(key::verdict(it.number, it.worker));
+        match found.marked_by(|found| found.iter().map(record).collect()).await?.into_inner() {
+            None => check_read(unread).and(Ok(None)),
+            found => Ok(found),
+        }
     }
 
     /// Who worked on the batch's latest run, as this leader saw it. A lie is shown as an ordinary
@@ -114,26 +123,23 @@ impl Leader {
             core.proving(|it| hide_lies(&mut timeline, &|worker| !it.is_convict(worker)));
             timeline
         };
-        let (mut timeline, unmarked) = (self.call(read).await?, self.unmarked_verdicts());
-        hide_lies(&mut timeline, &|worker| names(&unmarked, worker));
-        Ok(timeline)
+        let timeline =
+            self.call(read).await.marked_so_far(folder(key::VERDICTS), |it, unmarked| {
+                hide_lies(it, &|worker| names(unmarked, worker))
+            });
+        timeline.map(Marked::into_inner)
     }
 
     /// The counts that an operator is shown. It waits for no mark, since the bucket may be at fault.
     pub async fn overview(&self) -> Result<Overview> {
         let core_busy_us = self.core_time().await?.total().as_micros() as u64;
-        let overview = self.call(|core| core.overview()).await?;
-        let unmarked = self.unmarked_verdicts();
-        let numbers = unmarked.iter().filter_map(|it| Some(key::parse_verdict(it)?.0));
-        let verdicts = numbers.fold(overview.verdicts, u64::min);
-        let mended_records = self.shop.archive.mended();
-        Ok(Overview { epoch: self.epoch, core_busy_us, mended_records, verdicts, ..overview })
-    }
-
-    /// The keys of the verdicts that no mark holds.
-    fn unmarked_verdicts(&self) -> Vec<String> {
-        let term = self.shop.archive.term();
-        term.map(|term| term.unmarked(folder(key::VERDICTS))).unwrap_or_default()
+        let overview = self.call(|core| core.overview()).await;
+        let overview = overview.marked_so_far(folder(key::VERDICTS), |overview, unmarked| {
+            let numbers = unmarked.iter().filter_map(|it| Some(key::parse_verdict(it)?.0));
+            overview.verdicts = numbers.fold(overview.verdicts, u64::min);
+        });
+        let (overview, mended_records) = (overview?.into_inner(), self.shop.archive.mended());
+        Ok(Overview { epoch: self.epoch, core_busy_us, mended_records, ..overview })
     }
 
     async fn unread_page(&self) -> Result<Option<String>> {

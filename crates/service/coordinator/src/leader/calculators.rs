@@ -3,9 +3,8 @@
 use bytes::Bytes;
 use futures::future::try_join_all;
 use shardproof_circuit::Digest;
-use shardproof_store::Sealed;
 
-use super::{Leader, Result, unavailable};
+use super::{Leader, Marked, Result, only, unavailable};
 use crate::backup::contents::has_come_back;
 use crate::{ledger::Ledger, records::CalculatorRecord};
 
@@ -13,13 +12,12 @@ impl Leader {
     /// That of a circuit which the tenant has registered.
     pub async fn calculator(&self, tenant: &str, circuit: Digest) -> Result<CalculatorRecord> {
         let found = self.read(tenant, move |l, t| l.calculator(t, circuit)).await;
-        let record = CalculatorRecord::key(tenant, circuit);
-        self.show(record.clone()..=record).await.and(found)
+        found.marked([only(CalculatorRecord::key(tenant, circuit))]).await.map(Marked::into_inner)
     }
 
     /// See [`Ledger::may_calculate`].
     pub async fn may_calculate(&self, tenant: &str, batch: u64) -> Result<()> {
-        self.read(tenant, move |l, t| l.may_calculate(t, batch)).await
+        self.read(tenant, move |l, t| l.may_calculate(t, batch)).await.provisional()
     }
 
     /// A calculator's .wasm file. One copy is mended from the other.
@@ -49,13 +47,12 @@ impl Leader {
             return has_come_back(blobs, &copies[0]).await.map_err(unavailable).and(Ok(known));
         }
         let begin = move |l: &mut Ledger, t: &str| l.begin_calculator(t, bytes);
-        let upload = self.change_then(tenant, begin, |_, _, id| Ok(id)).await?;
+        let upload = self.change_then(tenant, begin, |_, _, id| Ok(id)).await.provisional()?;
         let record = CalculatorRecord { digest, bytes, upload };
         let copies = record.blobs();
         let stored = try_join_all(copies.iter().map(|key| blobs.put(key, wasm.clone())));
         stored.await.map_err(unavailable)?;
         let set = move |l: &mut Ledger, t: &str| l.set_calculator(t, circuit, record);
-        self.change_then(tenant, set, |_, _, ()| Ok(())).await?;
-        self.marked(Sealed::await_mark).await.and(Ok(record))
+        self.apply(tenant, set).await.acknowledged().await.and(Ok(record))
     }
 }

@@ -11,12 +11,12 @@ use crate::records::{Convict, Directory};
 impl Leader {
     /// How many cells there are now. Only the leader of cell 0 knows.
     pub async fn cell_count(&self) -> Result<u32> {
-        self.call(|core| core.ledger(|ledger| ledger.directory().count())).await
+        self.call(|core| core.ledger(|ledger| ledger.directory().count())).await.provisional()
     }
 
     /// Fails unless this is the tenant's cell.
     pub async fn check_home(&self, tenant: &str) -> Result<()> {
-        self.read(tenant, |_, _| Ok(())).await
+        self.read(tenant, |_, _| Ok(())).await.provisional()
     }
 
     pub(crate) async fn directory(&self) -> Result<Directory> {
@@ -29,7 +29,9 @@ impl Leader {
 
     pub(crate) async fn list_cell(&self, deployment: Id) -> Result<()> {
         self.has_listed.store(true, Relaxed);
-        self.call(move |core| core.ledger(|ledger| ledger.list_cell(deployment))).await
+        self.call(move |core| core.ledger(|ledger| ledger.list_cell(deployment)))
+            .await
+            .provisional()
     }
 
     pub(crate) fn has_listed_a_cell(&self) -> bool {
@@ -39,7 +41,7 @@ impl Leader {
     /// Takes over another cell's convicts and revocations. Their sessions here end at once.
     pub(crate) async fn take_bans(&self, convicts: Vec<Convict>, revoked: Revoked) -> Result<()> {
         self.peek(|driver| driver.core.adopt_bans(convicts)).await?;
-        self.with_revocations(move |ledger| ledger.adopt_revocations(&revoked)).await
+        self.with_revocations(move |ledger| ledger.adopt_revocations(&revoked)).await.provisional()
     }
 
     pub(crate) async fn revocations(&self) -> Result<Revoked> {

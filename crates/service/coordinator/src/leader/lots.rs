@@ -79,7 +79,7 @@ impl Leader {
             slices: Vec::new(),
             bundle: Vec::new(),
         };
-        self.call(move |core| core.proving(|it| it.accuse(record, &bundle))).await
+        self.call(move |core| core.proving(|it| it.accuse(record, &bundle))).await.provisional()
     }
 
     /// The replies that come in time, which may be false. `None` if no worker takes these lots now.

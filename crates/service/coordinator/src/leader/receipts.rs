@@ -7,7 +7,7 @@ use futures::{StreamExt, TryStreamExt, future::ready, stream};
 use shardproof_protocol::{SignedReceipt, api::Receipt};
 use tokio::sync::OnceCell;
 
-use super::{Leader, Result, unavailable};
+use super::{Leader, Result, durability::cut, unavailable};
 use crate::backup::contents::given_up;
 use crate::records::{Lookup, ReceiptRecord, Stored, key};
 use crate::storing::StoredValue;
@@ -18,10 +18,11 @@ type GivenUp = OnceCell<BTreeSet<String>>;
 impl Leader {
     /// At most `limit` entries of the feed, from this number on, each with its number.
     pub async fn receipts(&self, from: u64, limit: usize) -> Result<Vec<(u64, SignedReceipt)>> {
-        let mut receipts =
-            self.call(move |core| core.proving(|proving| proving.receipts(from, limit))).await?;
+        let page = self.call(move |core| core.proving(|it| it.receipts(from, limit))).await;
         let keys = key::receipt(0)..=key::receipt(from.saturating_add(limit as u64));
-        self.cut(keys, &mut receipts, |(number, _)| *number).await?;
+        let page =
+            page.marked_part(keys, |page, unmarked| cut(page, unmarked, |it| it.0).map(drop));
+        let receipts = page.await?.into_inner();
         let given_up = &GivenUp::new();
         let receipts = stream::iter(receipts).map(|(number, found)| async move {
             Ok((number, self.receipt(number, found, given_up).await?))

@@ -62,8 +62,7 @@ impl Leader {
         let retire = move |l: &mut Ledger, t: &str| {
             l.retire(t, circuit).inspect(|()| retiring.has_work.notify_one())
         };
-        self.change_then(tenant, retire, |_, _, ()| Ok(())).await?;
-        self.marked(Sealed::await_mark).await?;
+        self.apply(tenant, retire).await.acknowledged().await?;
         let _ = timeout(PATIENCE, done).await;
         Ok(())
     }
@@ -168,7 +167,7 @@ impl Leader {
         });
         let Some((mut spared, on_trial)) = look.await? else { return Ok(false) };
         // A restore goes on from the latest mark, in which the circuit must be retired too.
-        self.call(|_| ()).await?;
+        self.confirm_term().await?;
         term.await_mark().await?;
         term.check_owner().await?;
         // A backup that begins after this finds the circuit retired.
@@ -194,11 +193,13 @@ impl Leader {
             }
             for blob in blobs {
                 // A deposed leader must not go on, since the next may store the same shard again.
-                let leads = async { anyhow::Ok(self.call(|_| ()).await?) };
+                let leads = async { anyhow::Ok(self.confirm_term().await?) };
                 self.shop.blobs.retire(&blob, leads).await?;
             }
         }
-        self.call(move |core| core.ledger(|l: &mut Ledger| l.shards_deleted(&retired))).await?;
+        self.call(move |core| core.ledger(|l: &mut Ledger| l.shards_deleted(&retired)))
+            .await
+            .provisional()?;
         Ok(true)
     }
 }

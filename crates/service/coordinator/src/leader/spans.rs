@@ -7,13 +7,13 @@ use shardproof_protocol::Id;
 use shardproof_protocol::api::{
     ApiError, ErrorCode, JobState, NextSpan, SpanRange, SpanSettings, Spanning, spans_of,
 };
-use shardproof_store::Sealed;
 
 pub(super) use self::unlisted::Unlisted;
-use super::{Leader, Result, jobs::statement_of};
+use super::jobs::{all_of, statement_of};
+use super::{Leader, Marked, Result, only};
 use crate::{
     ledger::{Fullness, Ledger},
-    records::{KeptRecord, SpanPlan, SpanningRecord, key},
+    records::{KeptRecord, SpanPlan, SpanningRecord},
 };
 
 impl Leader {
@@ -33,39 +33,38 @@ impl Leader {
         let unlisted = self.unlisted(tenant).await;
         let any_may_repeat = unlisted.is_none();
         let unlisted = unlisted.unwrap_or_default();
-        let mut spanning = if unlisted.is_empty() {
-            self.read(tenant, |l, t| Ok(l.spanning(t))).await?
+        let spanning = if unlisted.is_empty() {
+            self.read(tenant, |l, t| Ok(l.spanning(t))).await
         } else {
             let note = move |l: &mut Ledger, t: &str| {
                 l.note_proved(t, &unlisted);
                 Ok(())
             };
-            self.change_then(tenant, note, |l, t, ()| Ok(l.spanning(t))).await?
+            self.change_then(tenant, note, |l, t, ()| Ok(l.spanning(t))).await
         };
+        let records =
+            vec![all_of(&spans_of(tenant)), all_of(tenant), only(SpanningRecord::key(tenant))];
+        let mut spanning = spanning.marked_by(|_| records).await?.into_inner();
         if any_may_repeat && let NextSpan::Ready { batches, can_grow } = &mut spanning.next {
             (batches.last, *can_grow) = (batches.first, false);
-        }
-        let (jobs, record) = (
-            |name: &str| key::job(name, 0)..=key::job(name, u64::MAX),
-            SpanningRecord::key(tenant),
-        );
-        for keys in [jobs(&spans_of(tenant)), jobs(tenant), record.clone()..=record] {
-            self.show(keys).await?;
         }
         Ok(spanning)
     }
 
     /// Returns once the settings are durable. It needs no archive, so it can step over a lost record.
     pub async fn set_spans(&self, tenant: &str, settings: SpanSettings) -> Result<Spanning> {
-        self.note(tenant, move |l, t| l.set_spans(t, settings)).await?;
-        self.marked(Sealed::await_mark).await?;
+        let set = move |l: &mut Ledger, t: &str| {
+            l.set_spans(t, settings);
+            Ok(())
+        };
+        self.apply(tenant, set).await.acknowledged().await?;
         drop(self.read_past(tenant).await);
         self.show_spanning(tenant).await
     }
 
     /// See [`Ledger::has_span`].
     pub async fn has_span(&self, tenant: &str, span: u64, range: SpanRange) -> Result<bool> {
-        self.read(tenant, move |l, t| Ok(l.has_span(t, span, range))).await
+        self.read(tenant, move |l, t| Ok(l.has_span(t, span, range))).await.provisional()
     }
 
     /// See [`Ledger::span_parts`].
@@ -76,12 +75,12 @@ impl Leader {
         range: SpanRange,
     ) -> Result<Vec<KeptRecord>> {
         self.read_past(tenant).await?;
-        self.read(tenant, move |l, t| l.span_parts(t, span, range)).await
+        self.read(tenant, move |l, t| l.span_parts(t, span, range)).await.provisional()
     }
 
     /// Must come before the span's upload is opened.
     pub async fn plan_span(&self, tenant: &str, plan: SpanPlan) -> Result<()> {
-        self.apply(tenant, move |l, t| l.plan_span(t, plan)).await
+        self.apply(tenant, move |l, t| l.plan_span(t, plan)).await.provisional()
     }
 
     /// See [`Ledger::copy_found_no_room`].
@@ -107,7 +106,7 @@ impl Leader {
     /// A span of one batch is that batch's own proof. If it has none, this only starts its run.
     pub async fn span_alone(&self, tenant: &str, span: u64, batch: u64) -> Result<()> {
         self.read_past(tenant).await?;
-        self.read(tenant, move |l, t| l.may_plan(t, span, batch)).await?;
+        self.read(tenant, move |l, t| l.may_plan(t, span, batch)).await.provisional()?;
         let (job, proof) = match self.show_job(tenant, batch).await {
             Err(_) if self.is_job_given_up(tenant, batch).await? => {
                 return self.refuse_given_up(tenant, batch).await;
@@ -117,15 +116,15 @@ impl Leader {
         let Some((proof, statement)) = proof.zip(statement_of(&job)) else {
             return match job.state {
                 JobState::Proved => Ok(()),
-                _ => self.apply(tenant, move |l, t| l.prove_alone(t, batch)).await,
+                _ => self.apply(tenant, move |l, t| l.prove_alone(t, batch)).await.provisional(),
             };
         };
         let Some(proof) = self.proof_unless_given_up(tenant, batch, statement, &proof).await?
         else {
             return self.refuse_given_up(tenant, batch).await;
         };
-        self.apply(tenant, move |l, t| l.adopt_span(t, span, batch, &proof)).await?;
-        self.marked(Sealed::await_mark).await
+        let adopted = self.apply(tenant, move |l, t| l.adopt_span(t, span, batch, &proof)).await;
+        adopted.acknowledged().await.map(Marked::into_inner)
     }
 
     async fn refuse_given_up(&self, tenant: &str, batch: u64) -> Result<()> {
@@ -144,14 +143,6 @@ impl Leader {
             call(l, t);
             Ok(())
         };
-        self.apply(tenant, call).await
-    }
-
-    async fn apply(
-        &self,
-        tenant: &str,
-        call: impl FnOnce(&mut Ledger, &str) -> Result<()> + Send + 'static,
-    ) -> Result<()> {
-        self.change_then(tenant, call, |_, _, ()| Ok(())).await
+        self.apply(tenant, call).await.provisional()
     }
 }

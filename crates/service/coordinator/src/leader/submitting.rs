@@ -49,7 +49,8 @@ impl Leader {
         let terms = terms.into();
         if self.witness_to_mend(tenant, batch, statement).await?.is_some() {
             let open = move |l: &mut Ledger, t: &str| l.open_to_mend(t, batch, statement, terms);
-            return self.change_then(tenant, open, |_, _, id| Ok(id)).await.map(Opened::Upload);
+            let upload = self.change_then(tenant, open, |_, _, id| Ok(id)).await;
+            return upload.provisional().map(Opened::Upload);
         }
         let or_job = move |l: &Ledger, t: &str, upload| match upload {
             Some(upload) => Ok(Either::Left(upload)),
@@ -60,11 +61,11 @@ impl Leader {
                 (self.prior(tenant, batch, Some(statement)).await?, public.clone());
             let open =
                 move |l: &mut Ledger, t: &str| l.open(t, batch, statement, public, terms, &prior);
-            self.change_then(tenant, open, or_job).await
+            self.change_then(tenant, open, or_job).await.acknowledged_if_right().await
         });
         Ok(match opened.await? {
             Either::Left(upload) => Opened::Upload(upload),
-            Either::Right(job) => Opened::Job(Box::new(self.acknowledge(tenant, job).await?)),
+            Either::Right(job) => Opened::Job(Box::new(self.found(tenant, job).await?.0)),
         })
     }
 
@@ -77,7 +78,7 @@ impl Leader {
             true => l.promise(&tenant, id),
             false => l.upload(&tenant, id).and(Ok(true)),
         };
-        self.call(|core| core.ledger(confirm)).await?
+        self.call(|core| core.ledger(confirm)).await.provisional()?
     }
 
     /// Only a refusal waits for the metadata store. A deposed leader does no harm by storing slices.
@@ -86,7 +87,7 @@ impl Leader {
         let touch = move |l: &mut Ledger| l.touch(&name, id).and_then(|_| l.upload(&name, id));
         match self.peek(|driver| driver.core.ledger(touch)).await? {
             Ok(upload) => Ok(upload),
-            Err(_) => self.read(tenant, move |l, t| l.upload(t, id)).await,
+            Err(_) => self.read(tenant, move |l, t| l.upload(t, id)).await.provisional(),
         }
     }
 
@@ -95,7 +96,7 @@ impl Leader {
         let (name, life) = (tenant.to_owned(), url.as_micros() as Time);
         let count = move |l: &mut Ledger| l.count_pack(&name, id, bytes, life);
         match self.peek(|driver| driver.core.ledger(count)).await? {
-            Err(refusal) => self.call(|_| ()).await.and(Err(refusal)),
+            Err(refusal) => self.confirm_term().await.and(Err(refusal)),
             counted => counted,
         }
     }
@@ -110,7 +111,7 @@ impl Leader {
 
     /// Ends an upload with no job, so that its tenant opens another.
     pub async fn abandon(&self, upload: Id) -> Result<()> {
-        self.call(move |core| core.ledger(|l| l.abandon(upload))).await
+        self.call(move |core| core.ledger(|l| l.abandon(upload))).await.provisional()
     }
 
     /// Acknowledges a job.

@@ -8,7 +8,7 @@ use crate::ledger::Ledger;
 impl Leader {
     /// The stalest first.
     pub async fn open_uploads(&self, tenant: &str) -> Result<Vec<OpenUpload>> {
-        self.read(tenant, |l, t| Ok(l.open_uploads(t))).await
+        self.read(tenant, |l, t| Ok(l.open_uploads(t))).await.provisional()
     }
 
     /// Ends the upload, if it is the tenant's and is open. Returns those that are left.
@@ -19,6 +19,6 @@ impl Leader {
             }
             Ok(())
         };
-        self.change_then(tenant, delete, |l, t, ()| Ok(l.open_uploads(t))).await
+        self.change_then(tenant, delete, |l, t, ()| Ok(l.open_uploads(t))).await.provisional()
     }
 }

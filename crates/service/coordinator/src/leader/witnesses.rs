@@ -93,7 +93,7 @@ mod tests {
                 let (leader, elected) = (node.leader().unwrap(), Instant::now());
                 leader.heard().await;
                 waited = elected.elapsed();
-                leader.call(|core| core.commit(records)).await.unwrap();
+                leader.call(|core| core.commit(records)).await.provisional().unwrap();
             };
             node.run("", Policy::default(), term).await;
         }

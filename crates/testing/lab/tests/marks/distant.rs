@@ -27,7 +27,9 @@ async fn the_archive_takes_over_two_hundred_receipts_and_one_tenants_batches_a_s
     site.bucket.obey(|_| Fate::Delayed(80));
     site.lead(async |leader| {
         let began = Instant::now();
-        let skip = |batch| leader.call(move |it| it.ledger(|l| l.skip(TENANT, batch)));
+        let skip = async |batch| {
+            leader.call(move |it| it.ledger(|l| l.skip(TENANT, batch))).await.provisional()
+        };
         futures::future::try_join_all((0..EACH).map(skip)).await.unwrap();
         for folder in ["receipt", "job"] {
             eventually(async || archived(&site, folder).await == EACH - RECENT).await;

@@ -86,7 +86,7 @@ impl Rig {
                 it.open("north", 0, statement, public, None, &Prior::default())
             })
         };
-        let upload = leader.call(open).await.unwrap().unwrap().unwrap();
+        let upload = leader.call(open).await.provisional().unwrap().unwrap().unwrap();
         let (worker, (to, orders)) = (Identity::from_seed([1; 32]), mpsc::channel(1024));
         let hello = Hello { threads: 8, ..Hello::default() };
         let session = leader.join(worker.address(), hello, to).await.unwrap();
@@ -154,7 +154,7 @@ impl Rig {
 
     /// The leader dies once the commits that it has issued are applied.
     async fn fail_over(&mut self) {
-        self.leader.call(|_| ()).await.unwrap();
+        self.leader.confirm_term().await.unwrap();
         self.driver.abort();
         self.leader.ended().await;
         (self.leader, self.driver) = elect(&self.store, self.leader.shop.blobs.clone()).await;
@@ -170,7 +170,7 @@ impl Rig {
     /// All of them, once no run and no doubt is left.
     async fn receipts(&self) -> Vec<Receipt> {
         for kind in ["doubt/", "false-lot/", "run/"] {
-            while self.leader.call(|_| ()).await.is_ok()
+            while self.leader.confirm_term().await.is_ok()
                 && !self.store.scan(kind).await.unwrap().is_empty()
             {
                 tokio::time::sleep(Duration::from_millis(10)).await;
@@ -188,7 +188,11 @@ impl Rig {
     async fn is_convicted(&self) -> bool {
         let worker = self.worker.address();
         self.receipts().await;
-        self.leader.call(move |core| core.proving(|it| it.is_convict(worker))).await.unwrap()
+        self.leader
+            .call(move |core| core.proving(|it| it.is_convict(worker)))
+            .await
+            .provisional()
+            .unwrap()
     }
 }
 
@@ -225,7 +229,7 @@ async fn lots_that_have_gone_into_their_batchs_run_are_not_paid_again() {
         core.ledger(|it| it.submit("north", upload, finished, &Prior::default())).unwrap();
         core.ledger(|it| it.cancel("north", 0)).unwrap();
     };
-    rig.leader.call(submit).await.unwrap();
+    rig.leader.call(submit).await.provisional().unwrap();
     rig.fail_over().await;
     assert_eq!((rig.earned().await, rig.receipts().await.len()), (COST, 1));
 }

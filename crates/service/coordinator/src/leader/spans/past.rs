@@ -88,7 +88,7 @@ impl Leader {
             job => job?,
         };
         let is_archived = matches!(job, Lookup::Archived(_));
-        match self.found(tenant, job).await {
+        match self.completed(tenant, job).await {
             Err(_) if is_archived && self.is_job_given_up(tenant, batch).await? => {
                 Ok(Found::GivenUp)
             }

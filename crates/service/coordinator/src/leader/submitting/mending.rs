@@ -65,7 +65,9 @@ impl Leader {
             && self.shop.blobs.is_given_up(&keys::upload(job.upload)).await
         {
             let failure = Cause::WitnessLost.with("a restore gave up its witness; submit it again");
-            self.call(move |core| core.ledger(|ledger| ledger.fail(job.run, failure))).await?;
+            self.call(move |core| core.ledger(|ledger| ledger.fail(job.run, failure)))
+                .await
+                .provisional()?;
         }
         Ok(())
     }
@@ -145,7 +147,9 @@ impl Leader {
     async fn make_way(&self, JobInputs { run, manifest, .. }: JobInputs) -> Result<()> {
         let names = manifest.blobs();
         let failure = Setback::lost(format!("{} cannot be read", names.join(" and "))).failure();
-        self.call(move |core| core.ledger(|ledger| ledger.fail(run, failure))).await?;
+        self.call(move |core| core.ledger(|ledger| ledger.fail(run, failure)))
+            .await
+            .provisional()?;
         for name in names {
             self.shop.blobs.delete(&name).await.map_err(unavailable)?;
         }
