@@ -444,10 +444,10 @@ impl Core {
             Recovered(spec, manifest) => self.proving.take_over(spec, manifest),
             AwaitsKey(run) => self.proving.recall_progress(run),
             LotsSettled(tenant, paid) => self.lots.settled(tenant, paid),
-            LotsApart(spec) => self.proving.pay_lots(spec),
+            PaidApart(upload, tab) => self.proving.pay_apart(upload, tab),
             Opened(spec, public) => self.proving.start_early(spec, public),
             SliceStored { upload, number, slice } => self.proving.add_slice(upload, number, slice),
-            Abandoned(upload) => self.proving.release(upload),
+            Abandoned(upload) => self.proving.stop_early(upload),
             Registered { cut, key } => {
                 self.proving.keys_stored(cut);
                 self.fleet.scheduler.expect(&proving::chunk_keys(cut, &key))

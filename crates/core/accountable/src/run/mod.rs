@@ -57,6 +57,8 @@ pub struct Run {
     journal: Journal,
     passed: Vec<Passed>,
     barrier: Option<Barrier>,
+    /// The one that was open when the run failed. Its answers are still paid.
+    abandoned: Option<Barrier>,
     /// The barrier that has all its answers, until it is saved.
     closed: Option<(usize, Arc<Entry>)>,
     /// By barrier and chunk, the answers that were given again since the last save.
@@ -140,6 +142,7 @@ impl Run {
             journal,
             passed: Vec::new(),
             barrier: None,
+            abandoned: None,
             closed: None,
             repeats: BTreeMap::new(),
             blame: None,
@@ -362,7 +365,7 @@ impl Run {
     }
 
     fn fail(&mut self, failure: Failure) {
-        self.barrier = None;
+        self.abandoned = self.barrier.take().or(self.abandoned.take());
         self.outputs.push_back(Output::Failed(failure));
     }
 

@@ -12,7 +12,8 @@ const IN_ONE_RECORD: usize = 400;
 impl Run {
     /// The last records of a run that ends now. With them, those answers are audited and paid.
     pub fn unfinished(&self) -> Vec<Record> {
-        let (barrier, replies): (_, Vec<Option<&Reply>>) = match (&self.barrier, &self.closed) {
+        let open = self.barrier.as_ref().or(self.abandoned.as_ref());
+        let (barrier, replies): (_, Vec<Option<&Reply>>) = match (open, &self.closed) {
             (Some(open), _) if !open.is_repeat => {
                 let replies = open.seats.iter().map(|seat| seat.answered()?.reply.as_ref());
                 (open.combiner.barrier(), replies.collect())

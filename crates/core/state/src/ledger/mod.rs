@@ -105,8 +105,8 @@ pub enum Event {
     AwaitsKey(Id),
     /// So many lots have gone into a run of this tenant. `None` if a batch's lots were in vain.
     LotsSettled(String, Option<usize>),
-    /// This run only pays for such lots.
-    LotsApart(RunSpec),
+    /// No job's run will pay for this upload's early work, or for these lots of it.
+    PaidApart(Id, Option<RunSpec>),
     /// An upload of a witness with these public inputs has begun. Work on it may start early.
     Opened(RunSpec, Vec<Fr>),
     /// A slice of an open upload can be read.
@@ -118,7 +118,7 @@ pub enum Event {
         /// Where it lies.
         slice: SliceRef,
     },
-    /// Early work on this upload would be neither used nor paid.
+    /// Early work on this upload would not be used.
     Abandoned(Id),
     /// A circuit's keys are in the blob store.
     Registered {
@@ -141,6 +141,8 @@ pub struct Ledger {
     /// The cut keys that have yet to be read, each with the earlier leader's runs that wait for it.
     unread_keys: BTreeMap<Digest, Vec<Id>>,
     uploads: BTreeMap<Id, OpenUpload>,
+    /// The uploads, open or not, for which more lots may yet be answered.
+    open_tabs: BTreeSet<Id>,
     litter: BTreeMap<String, Litter>,
     /// The tenant and batch of each live job's run.
     live: BTreeMap<Id, (String, u64)>,
@@ -178,6 +180,7 @@ impl Ledger {
             circuits: circuits.into_iter().map(|(cut, key)| (cut, key.into())).collect(),
             uploads: uploads.into_iter().map(|(id, u)| (id, OpenUpload::new(now, u))).collect(),
             unread_keys: unread_keys.into_iter().map(|cut| (cut, Vec::new())).collect(),
+            open_tabs: BTreeSet::new(),
             litter: BTreeMap::new(),
             live: BTreeMap::new(),
             admitted: BTreeSet::new(),

@@ -37,13 +37,16 @@ pub struct OpenUpload {
     pub(super) tab: Option<RunSpec>,
     /// Whether its job's run may take its id, since no run of only its lots can have that.
     pub(super) names_run: bool,
+    /// Whether early work on some of its slices has been stopped. That is paid apart.
+    has_stopped: bool,
 }
 
 impl OpenUpload {
     /// As a new leader finds it. It has had no lots, since an upload with lots ends with its leader.
     pub fn new(now: Time, record: UploadRecord) -> Self {
-        let (slices, inputs, tab) = Default::default();
-        Self { record, touched: now, is_promised: true, slices, inputs, tab, names_run: true }
+        let (slices, inputs, tab, has_stopped) = Default::default();
+        let (is_promised, names_run) = (true, true);
+        Self { record, touched: now, is_promised, slices, inputs, tab, names_run, has_stopped }
     }
 }
 
@@ -296,20 +299,18 @@ impl Ledger {
         job.witness = Some(WitnessRecord { digest, upload: id, manifest });
         let slices = witness.iter().flat_map(|(slices, _)| (0..).zip(slices));
         slices.clone().for_each(|(number, slice)| self.slice_stored(id, number, *slice));
-        let OpenUpload { slices: early, tab, names_run, .. } =
+        let OpenUpload { slices: early, tab, names_run, has_stopped, .. } =
             self.uploads.remove(&id).expect("it is open");
         let runs = witness.is_ok() && self.runs_at_once(tenant, batch, statement);
         // The first run carries the early work on, if that was done on these very slices.
-        let keeps_early = runs && names_run && slices.map(|(_, slice)| slice).eq(early.values());
+        let keeps_early =
+            runs && names_run && !has_stopped && slices.map(|(_, slice)| slice).eq(early.values());
         // Its record then replaces that of the lots.
         let lots = tab.as_ref().filter(|_| keeps_early).and_then(|tab| tab.calculated.clone());
         if let Some(paid) = lots.as_ref().map(|it| it.each().count()) {
             self.events.push_back(Event::LotsSettled(tenant.into(), Some(paid)));
-        } else if let Some(tab) = tab {
-            self.pay_lots_apart(tab);
-        }
-        if !keeps_early {
-            self.drop_early(id);
+        } else if !keeps_early {
+            self.pay_apart(id, tab);
         }
         match witness {
             Ok(_) => {
@@ -402,14 +403,14 @@ impl Ledger {
     /// Ends an upload with no job. One that has ended already is left as it is.
     pub fn abandon(&mut self, upload: Id) {
         if let Some(OpenUpload { tab, .. }) = self.uploads.remove(&upload) {
-            tab.into_iter().for_each(|tab| self.pay_lots_apart(tab));
-            self.drop_early(upload);
+            self.pay_apart(upload, tab);
             self.commit(vec![Write::Delete(key::upload(upload))]);
         }
     }
 
     pub(super) fn drop_early(&mut self, upload: Id) {
         self.admitted.remove(&upload);
+        self.uploads.entry(upload).and_modify(|it| it.has_stopped |= !it.slices.is_empty());
         self.events.push_back(Event::Abandoned(upload));
     }
 }

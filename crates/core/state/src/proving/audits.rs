@@ -99,12 +99,15 @@ impl Proving {
                     || self.awaits_spares(run)
                     || self.follows(run, &failures))
         });
-        audited.map(|(_, journal)| journal.record.inputs.upload).chain(self.doubted_uploads())
+        let audited = audited.map(|(_, journal)| journal.record.inputs.upload);
+        audited.chain(self.doubted_uploads()).chain(self.early.uploads())
     }
 
     /// The cuts whose keys a run, an audit or a trial may yet read.
     pub fn cuts_in_use(&self) -> BTreeSet<Digest> {
-        crate::needs::cuts(self.journals.values(), self.doubts.values().map(|it| &it.record))
+        let doubts = self.doubts.values().map(|it| &it.record);
+        let recorded = crate::needs::cuts(self.journals.values(), doubts);
+        recorded.into_iter().chain(self.early.specs().map(|it| it.cut)).collect()
     }
 
     fn needs_audit(&self, run: Id) -> bool {

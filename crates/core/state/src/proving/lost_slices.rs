@@ -92,10 +92,11 @@ impl Proving {
         }
     }
 
-    /// The runs that have ended with no proof.
+    /// The runs that have ended with no proof. A tab that is open has no audit to wait for.
     pub(super) fn failures(&self) -> Vec<(Id, &RunRecord)> {
         let all = self.journals.iter().map(|(&run, journal)| (run, &journal.record));
-        all.filter(|(_, record)| record.proved == Some(false)).collect()
+        all.filter(|(run, it)| it.proved == Some(false) && !self.open_tabs.contains_key(run))
+            .collect()
     }
 
     /// Whether this run is proved, and must wait for the audit of one of those. That may need its

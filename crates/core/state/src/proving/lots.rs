@@ -2,7 +2,7 @@
 //!
 //! A batch's true lots are its *tab*, which is recorded as a run that is over. This leader does not
 //! take that run up while the batch is open, but any later one does, and so pays it. It first gives
-//! the workers a moment to hand in the answers that were not yet on record.
+//! the workers time to hand in the answers that were not yet on record.
 //! A false lot is recorded as a doubt, which any leader judges. Its bytes are on record before the
 //! doubt is, so the trial needs nothing of the bucket but the circuit's shards.
 
@@ -21,8 +21,10 @@ use crate::time::{SECOND, Time};
 const PIECE_BYTES: usize = 256 << 10;
 /// While so much awaits its trial in the metadata store, no worker gets a new lot.
 const MOST_BYTES_ON_RECORD: usize = 8 << 20;
-/// From the start of a term. The receipts of those batches wait as long.
-pub(super) const HANDING_IN: Time = 5 * SECOND;
+/// As long as workers keep their answers, over all terms together. Only a tab's own receipt waits.
+pub const HANDING_IN: Time = 300 * SECOND;
+/// A change of leader adds at most this to that wait.
+const BETWEEN_RECORDS: Time = 5 * SECOND;
 
 /// `None` unless it is a tab with lots still out.
 pub(super) fn open_tab(journal: &Journal) -> Option<&Calculated> {
@@ -39,7 +41,7 @@ impl Proving {
     }
 
     /// Gives the `tab` a receipt of its own, at once.
-    pub(crate) fn pay_lots(&mut self, tab: RunSpec) {
+    pub(super) fn pay_lots(&mut self, tab: RunSpec) {
         let record = self.record_lots(&tab);
         self.journals.insert(tab.job.run, Journal { record, entries: Vec::new() });
         self.accept_lots(&tab.job);
@@ -71,15 +73,22 @@ impl Proving {
         }
     }
 
+    /// Each once all its lots are in, or its time is over.
     pub(super) fn close_tabs(&mut self) {
-        let now = self.now;
-        for (run, _) in Vec::from_iter(self.open_tabs.extract_if(.., |_, until| *until <= now)) {
+        let (now, journals) = (self.now, &self.journals);
+        let is_over = |run: &Id, until: &mut Time| {
+            *until <= now || journals.get(run).and_then(open_tab).is_none()
+        };
+        for (run, _) in Vec::from_iter(self.open_tabs.extract_if(.., is_over)) {
             match self.journals.get(&run).and_then(|it| it.record.calculated.as_ref()) {
                 Some(tab) if tab.lots.is_empty() => self.drop_journal(run, Vec::new()),
                 Some(_) => self.once_durable(run, Move::Account),
                 None => {}
             }
             self.draw_up_receipts();
+        }
+        for (run, until) in self.open_tabs.clone() {
+            self.record_wait(run, HANDING_IN - (until - now), BETWEEN_RECORDS);
         }
     }
 

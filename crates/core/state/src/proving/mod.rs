@@ -7,6 +7,7 @@ mod acceptance;
 mod audits;
 mod damaged_keys;
 mod doubts;
+mod early;
 mod key_recalls;
 mod lost_slices;
 mod lots;
@@ -36,12 +37,13 @@ use shardproof_writes::{MAX_WRITES, Write};
 pub(crate) use self::places::Held;
 pub use self::{
     acceptance::Acceptance,
+    lots::HANDING_IN,
     places::{Places, chunk_keys, slice_source},
     tasks::{Done, Task, Work},
     verdicts::Conviction,
 };
 use self::{
-    audits::Audits, damaged_keys::KeyWait, doubts::Doubt, key_recalls::KeyRecalls,
+    audits::Audits, damaged_keys::KeyWait, doubts::Doubt, early::Early, key_recalls::KeyRecalls,
     lost_slices::SliceWait, receipts::Feed, runs::Live, spares::Spares,
 };
 use crate::{
@@ -140,6 +142,7 @@ pub struct Proving {
     rng: ChaCha12Rng,
     journals: BTreeMap<Id, Journal>,
     runs: BTreeMap<Id, Live>,
+    early: Early,
     /// The runs that earlier leaders recorded.
     inherited: BTreeSet<Id>,
     /// Those of them that are tabs with lots still out, each with when it closes.
@@ -203,7 +206,8 @@ impl Proving {
         } = records;
         let ended = journals.iter().filter(|(_, journal)| journal.record.proved.is_some());
         let (tabs, ended): (Vec<_>, Vec<_>) = ended.partition(|it| lots::open_tab(it.1).is_some());
-        let open_tabs = tabs.into_iter().map(|(&run, _)| (run, now + lots::HANDING_IN)).collect();
+        let left = |run| HANDING_IN.saturating_sub(waited.get(run).copied().unwrap_or(0));
+        let open_tabs = tabs.into_iter().map(|(run, _)| (*run, now + left(run))).collect();
         let ended = ended.into_iter().map(|(&run, _)| Event::OnceDurable(Next(run, Move::Account)));
         strays.append(&mut verdicts.strays);
         let strays = strays.chunks(MAX_WRITES).map(|keys| keys.iter().cloned().map(Write::Delete));
@@ -217,6 +221,7 @@ impl Proving {
             open_tabs,
             journals,
             runs: BTreeMap::new(),
+            early: Early::default(),
             news: Vec::new(),
             convicts: verdicts.convicts.iter().copied().map(Convict::worker).collect(),
             filing: BTreeMap::new(),
@@ -291,6 +296,8 @@ impl Proving {
             (Ok(Done::Judged(convictions)), _) => self.convict(convictions),
             (Ok(Done::Loaded(loaded)), _) => self.loaded(loaded.0, loaded.1),
             (Ok(Done::Put), _) => self.body_saved(id),
+            (Ok(Done::EarlyKept(manifest)), _) => self.record_early(id, manifest),
+            (Err(error), Work::KeepEarly(..)) => return self.cannot_keep_early(task, error),
             (Ok(Done::Proved(it)), _) => {
                 self.runs.entry(id).and_modify(|live| live.proved = Some(it));
             }
@@ -417,6 +424,7 @@ impl Proving {
             } else if !self.runs.contains_key(&task.run)
                 && !self.journals.contains_key(&task.run)
                 && !self.doubts.contains_key(&task.number)
+                && !matches!(task.work, Work::KeepEarly(..))
             {
                 self.retire(task.number);
             } else if is_later {

@@ -257,10 +257,12 @@ impl Proving {
         let mut unpaid = BTreeMap::<_, Unpaid>::new();
         // An unsolved run has its receipt, and may keep its journal for ever.
         let waiting = self.journals.iter().filter(|(run, _)| !self.audits.unsolved.contains(run));
-        for run in waiting.map(|(_, it)| &it.record).filter(|it| it.proved.is_some()) {
-            let own = unpaid.entry(&run.tenant).or_default();
+        let ended = waiting.filter_map(|(_, it)| Some((&it.record.tenant, it.record.proved?)));
+        for (tenant, is_proved) in ended.chain(self.early.specs().map(|it| (&it.job.tenant, false)))
+        {
+            let own = unpaid.entry(tenant).or_default();
             own.runs += 1;
-            own.unproved += usize::from(!run.is_proved());
+            own.unproved += usize::from(!is_proved);
         }
         unpaid.into_iter().map(|(tenant, own)| (tenant.clone(), own)).collect()
     }

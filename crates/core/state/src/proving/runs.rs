@@ -10,7 +10,6 @@ use shardproof_accountable::{Computation, Durable, Failure, Head, Next, Output, 
 use shardproof_protocol::{Id, Reply, Request};
 use shardproof_prover::{Plan, Refusal};
 use shardproof_scheduler::{Answered, Demand, Workload};
-use shardproof_verifier::Fr;
 use shardproof_writes::Write;
 
 use super::{
@@ -20,7 +19,6 @@ use super::{
     tasks::{Compute, Load, Task, Work},
 };
 use crate::{
-    keys::SliceRef,
     panics::Handling,
     proofs::Proved,
     records::{Cause, Effort, EntryRecord, Journal, RunRecord, Stored, encode, key, put},
@@ -53,7 +51,7 @@ pub struct Live {
     /// Whom it asks, once liars have spoiled it twice.
     pub roll: Option<Roll>,
     workload: Workload,
-    slice_bytes: Vec<u64>,
+    pub slice_bytes: Vec<u64>,
     /// Whether workers may have answered its open barrier for an earlier leader.
     is_resumed: bool,
     /// Bodies of its records that are on their way to the blob store.
@@ -75,39 +73,19 @@ pub struct Live {
 }
 
 impl Proving {
-    /// The first barrier has no challenge, so it can run while the witness is still arriving.
-    pub fn start_early(&mut self, spec: RunSpec, public: Vec<Fr>) {
-        if !self.rules.starts_early {
-            return;
-        }
-        let plan = Plan::new(&spec.key, spec.witnesses.into(), self.rules.grouping);
-        let slices = vec![None; spec.key.chunks.len() * usize::from(spec.witnesses)];
-        let places = Places::new(spec, &plan, slices);
-        let assignment = places.assignment(public, plan);
-        self.insert(Run::new(assignment, Default::default(), self.rules.max_attempts), places);
-    }
-
-    /// Once for each slice of an early run.
-    pub fn add_slice(&mut self, id: Id, number: u32, slice: SliceRef) {
-        let Some(Live { run, places, slice_bytes, .. }) = self.runs.get_mut(&id) else { return };
-        places.slices[number as usize] = Some(slice);
-        let chunk = places.reader_of(number);
-        if let Some(inputs) = places.inputs(chunk) {
-            slice_bytes[chunk as usize] = places.slice_bytes(chunk);
-            run.add_inputs(chunk, inputs);
-            self.drain(id);
-        }
-    }
-
     /// Returns what must be committed with the job's own record.
     pub fn start(&mut self, spec: RunSpec, manifest: Stored) -> Write {
-        let plan = Plan::new(&spec.key, spec.witnesses.into(), self.rules.grouping);
-        let record = RunRecord::new(&spec, manifest.clone(), &plan, self.feed_head().count);
-        let record = RunRecord { fork: self.fork(), ..record };
+        let record = self.new_record(&spec, manifest.clone());
         let write = put(key::run(spec.job.run), &record);
         self.journals.insert(spec.job.run, Journal { record, entries: Vec::new() });
         self.take_over(spec, manifest);
         write
+    }
+
+    pub(super) fn new_record(&self, spec: &RunSpec, manifest: Stored) -> RunRecord {
+        let plan = Plan::new(&spec.key, spec.witnesses.into(), self.rules.grouping);
+        let record = RunRecord::new(spec, manifest, &plan, self.feed_head().count);
+        RunRecord { fork: self.fork(), ..record }
     }
 
     /// Carries on with a run that is, or is about to be, on record.
@@ -139,7 +117,8 @@ impl Proving {
         let last = self.runs.get_mut(&id).and_then(|live| live.last.take());
         self.remember_journal(id);
         self.remember_signers(id);
-        self.record_unfinished(id);
+        let live = self.runs.get(&id).filter(|live| !live.is_over && self.is_live(id));
+        self.commit_unfinished(id, live.map(|live| live.run.unfinished()).unwrap_or_default());
         self.release(id);
         let Some(Journal { record, entries }) = self.journals.get_mut(&id) else {
             return Vec::new();
@@ -156,9 +135,8 @@ impl Proving {
         writes
     }
 
-    fn record_unfinished(&mut self, id: Id) {
-        let live = self.runs.get(&id).filter(|live| !live.is_over && self.is_live(id));
-        for record in live.map(|live| live.run.unfinished()).unwrap_or_default() {
+    pub(super) fn commit_unfinished(&mut self, id: Id, records: Vec<Record>) {
+        for record in records {
             let body = Stored::Inline(encode(&record.body).into());
             self.commit_entry(id, EntryRecord { head: record.head, body, signatures: None });
         }
@@ -166,7 +144,7 @@ impl Proving {
 
     /// Stops the workers' part in a run. Blame that has begun is finished, or a liar could escape
     /// by the job's being cancelled.
-    pub fn release(&mut self, id: Id) {
+    pub(super) fn release(&mut self, id: Id) {
         self.news.push(id);
         self.runs.entry(id).and_modify(|live| live.is_over = true);
         self.with_run(id, |_| ());
@@ -246,7 +224,7 @@ impl Proving {
             let signers = &run.journal().signers() | &run.journal().earlier_signers();
             let convicts = &signers & &self.convicts;
             run.journal().whole_records().for_each(|record| self.keep_signatures(id, &record));
-            self.insert(run, places).is_resumed = true;
+            self.insert(run, places).is_resumed = self.inherited.contains(&id);
             self.with_run(id, |run| {
                 run.acknowledge();
                 convicts.into_iter().for_each(|convict| run.strike(convict));
@@ -285,7 +263,7 @@ impl Proving {
         self.emit(Event::Proved(id, proved, signers));
     }
 
-    fn insert(&mut self, mut run: Run, places: Places) -> &mut Live {
+    pub(super) fn insert(&mut self, mut run: Run, places: Places) -> &mut Live {
         self.barred(places.spec.cut).for_each(|worker| run.suspend(worker));
         let assignment = run.assignment();
         let mut workload = places.workload(&assignment.plan);
@@ -313,7 +291,7 @@ impl Proving {
         self.runs.entry(live.workload.job.run).insert_entry(live).into_mut()
     }
 
-    fn drain(&mut self, id: Id) {
+    pub(super) fn drain(&mut self, id: Id) {
         let live = self.runs.get_mut(&id).expect("it was just called");
         let repeat = live.is_over.then(|| live.run.question()).flatten().filter(|it| it.is_repeat);
         repeat.into_iter().flat_map(|it| it.wanted).for_each(|want| live.run.give_up(want.chunk));

@@ -19,7 +19,7 @@ use super::{Conviction, Places};
 use crate::{
     instruments::Instruments,
     proofs::Proved,
-    records::{DoubtRecord, FeedHead, Journal, RunInputs, Stored},
+    records::{DoubtRecord, FeedHead, Journal, Manifest, RunInputs, Stored},
     setback::KeyName,
     spec::RunSpec,
 };
@@ -45,6 +45,8 @@ pub enum Work {
     Judge(Box<DoubtRecord>),
     /// Store the body of a journal's record.
     Put(String, Bytes),
+    /// Store the slices that this upload's early answers have read, and the list of them.
+    KeepEarly(Id, Box<Manifest>),
     /// Store a second copy of each of these chunks' slices.
     MakeSpares(Vec<Slices>),
     /// Store such a copy that a worker has handed back.
@@ -70,6 +72,7 @@ pub enum Done {
     Filed(Vec<Conviction>),
     Judged(Vec<Conviction>),
     Put,
+    EarlyKept(Stored),
     /// With those that could not be read.
     SparesMade(Vec<Slices>),
     Proved(Proved),

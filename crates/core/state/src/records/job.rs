@@ -59,7 +59,8 @@ pub struct Manifest {
     pub public: Vec<String>,
     /// The cut that the slices were made for.
     pub log_chunk: u8,
-    /// By [`slice_number`](crate::keys::slice_number).
+    /// By [`slice_number`](crate::keys::slice_number). In that of an upload's early steps, those that
+    /// no answer has read are the default.
     pub slices: Vec<SliceRef>,
 }
 

@@ -111,16 +111,18 @@ impl Copier {
             let bodies = journal.entries.iter().flatten().map(|it| &it.body);
             each(bodies, async |body| Ok(self.stored(body, Need::Wanted).await.map(drop)?)).await?;
         }
-        let (mut needed, mut whole) = (Vec::from_iter(needs::of_records(records)), BTreeSet::new());
+        let (mut needed, mut seen) = (Vec::from_iter(needs::of_records(records)), BTreeSet::new());
         let mut parts = BTreeMap::<_, Vec<_>>::new();
         needed.sort_by_key(|&(.., need)| Reverse(need));
         for (upload, contents, need) in needed {
             match contents {
-                _ if whole.contains(&upload) => {}
+                // Early steps that were paid apart have a manifest of their own in the same folder.
+                Contents::Witness(manifest) if !seen.insert((upload, encode(manifest))) => {}
                 Contents::Witness(manifest) => {
                     let Some(manifest) = self.stored(manifest, need).await? else { continue };
-                    self.slices(upload, decode::<Manifest>(&manifest)?.slices, need).await?;
-                    whole.insert(upload);
+                    let Manifest { mut slices, .. } = decode(&manifest)?;
+                    slices.retain(|slice| *slice != SliceRef::default());
+                    self.slices(upload, slices, need).await?;
                 }
                 Contents::Slices(slices) => parts.entry((upload, need)).or_default().extend(slices),
                 Contents::Calculator(it) => {

@@ -13,10 +13,10 @@ use shardproof_prover::Examiner;
 use tokio::sync::{Mutex, mpsc};
 
 use super::Leader;
-use crate::{driver::Driver, records::Calculated};
+use crate::{driver::Driver, proving::HANDING_IN, records::Calculated};
 
-/// For all of one worker's lots. The tabs close sooner.
-const PATIENCE: Duration = Duration::from_secs(10);
+/// For all of one worker's lots. No tab is open for longer.
+const PATIENCE: Duration = Duration::from_micros(HANDING_IN);
 /// A lot fits in an order.
 const MOST_BYTES: usize = MAX_MESSAGE_BYTES + Commission::MAX_ANSWER_BYTES;
 

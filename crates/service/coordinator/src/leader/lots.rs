@@ -232,12 +232,14 @@ impl Account {
 
 impl Drop for Tab {
     fn drop(&mut self) {
-        let settle =
-            self.in_core(|account, core| match account.take(core).map(|it| account.bill(it)) {
+        let settle = self.in_core(|account, core| {
+            match account.take(core).map(|it| account.bill(it)) {
                 Some(Some(tab)) => core.ledger(|it| it.pay_lots_apart(tab)),
                 Some(None) => core.lots_were_in_vain(account.spec.job.tenant.clone()),
                 None => {}
-            });
+            }
+            core.ledger(|it| it.drop_tab(account.spec.upload));
+        });
         tokio::spawn(settle);
     }
 }

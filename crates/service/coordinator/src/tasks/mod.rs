@@ -4,6 +4,7 @@ mod account;
 mod audit;
 mod court;
 mod doubt;
+mod early;
 mod inputs;
 mod samples;
 
@@ -43,6 +44,9 @@ async fn perform(task: &Work, shop: &Workshop) -> Result<Done, Setback> {
         Work::File(lies, _) => Done::Filed(file(shop, lies).await?),
         Work::Judge(doubt) => Done::Judged(doubt::judge(shop, doubt).await?),
         Work::Put(key, bytes) => shop.blobs.put(key, bytes.clone()).await.map(|()| Done::Put)?,
+        Work::KeepEarly(upload, manifest) => {
+            Done::EarlyKept(early::keep(shop, *upload, Manifest::clone(manifest)).await?)
+        }
         Work::MakeSpares(chunks) => Done::SparesMade(make_spares(shop, chunks).await?),
         Work::KeepSpare(key, bytes) => {
             shop.blobs.put(key, bytes.clone()).await?;

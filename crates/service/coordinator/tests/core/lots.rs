@@ -3,7 +3,6 @@
 use shardproof_circuit::Digest;
 use shardproof_coordinator::{
     core::Core,
-    keys,
     ledger::{FinishedUpload, Prior},
     payroll,
     records::{Calculated, Cause, Lookup, ReceiptRecord, key, put},
@@ -18,18 +17,18 @@ use crate::rig::{CIRCUIT, open};
 use crate::service::{Service, truth};
 
 /// It answers two lots, and nothing else.
-const WORKER: Address = Address([7; 20]);
+pub const WORKER: Address = Address([7; 20]);
 const COST: u64 = 1000;
 
 /// A service whose first job has been cancelled, and has its receipt.
-async fn idle() -> Service {
+pub async fn idle() -> Service {
     let mut service = Service::start(4).await;
     service.core.ledger(|it| it.cancel("tenant", 0)).unwrap();
     service.run(SECOND, truth).await;
     service
 }
 
-fn tab(core: &mut Core, upload: Id) -> RunSpec {
+pub fn tab(core: &mut Core, upload: Id) -> RunSpec {
     let lots = [(WORKER, vec![0, 1])].into();
     let calculated = Some(Calculated { cost: COST, lots, ..Calculated::default() }.into());
     RunSpec { calculated, ..core.ledger(|it| it.open_tab(upload, Digest::default())).unwrap() }
@@ -144,23 +143,4 @@ async fn the_next_leader_pays_them_if_this_one_dies_before_their_receipt() {
     service.core = service.store.elect(service.now, &service.cut).unwrap();
     service.sessions.clear();
     assert!(!receipt(&mut service).await.proved);
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn early_steps_are_paid_though_their_upload_is_never_submitted() {
-    let mut service = idle().await;
-    let (upload, asked) = (open(&mut service.core, &service.cut, 1), service.asked.len());
-    let receipts = service.core.proving(|it| it.feed_head().count);
-    for (number, slice) in (0..).zip(crate::rig::slices(&service.cut)) {
-        let (pack, bytes) = (keys::pack(upload, slice.pack), &service.cut.slices[number as usize]);
-        service.shop.blobs.put(&pack, bytes.clone().into()).await.unwrap();
-        service.core.ledger(|it| it.slice_stored(upload, number, slice));
-    }
-    service.run(SECOND, truth).await;
-    assert!(service.asked.len() > asked);
-    service.core.ledger(|it| it.abandon(upload));
-    service.run(2 * SECOND, truth).await;
-    let has_receipt = service.core.proving(|it| it.feed_head().count) > receipts;
-    assert!(has_receipt, "known issue: only a run that is on record gets one");
 }

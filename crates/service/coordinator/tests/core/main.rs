@@ -5,6 +5,7 @@ mod alone;
 mod audits;
 mod blame;
 mod drains;
+mod early;
 mod first_batch;
 mod flood;
 mod hostile;

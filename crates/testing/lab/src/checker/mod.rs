@@ -15,7 +15,7 @@ mod receipts;
 mod report;
 mod view;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
@@ -44,6 +44,8 @@ pub struct Record {
     /// For each run whose receipt came while a trial lacked its damaged witness, how many verdicts
     /// were stored before that. No call shows it, so only the simulator knows.
     pub unsolved: BTreeMap<Id, u64>,
+    /// The runs that only pay for an upload's early steps. Only the simulator knows those too.
+    pub early_runs: Option<BTreeSet<Id>>,
 }
 
 /// What a restore said.

@@ -83,19 +83,21 @@ pub fn check(view: &View, convicts: &BTreeSet<(Address, Id)>, report: &mut Repor
         let Some((_, job)) = batch.last_status() else { continue };
         let receipts = of_batch.remove(name).unwrap_or_default();
         let (all, proved) = (receipts.len(), receipts.iter().filter(|each| each.proved).count());
+        let early = receipts.iter().filter(|it| may_be_of_an_upload(view, it)).count();
         let published = job.state == JobState::Published;
         // A run whose journal is damaged makes way for another, which `tries` does not count.
         let (damaged, sound): (Vec<_>, Vec<_>) = (0..all)
-            .filter(|&at| !receipts[at].proved)
+            .filter(|&at| !receipts[at].proved && !may_be_of_an_upload(view, receipts[at]))
             .partition(|&at| view.damaged_journal(receipts[at].run, u64::MAX));
-        let expected = job.tries as usize + damaged.len();
+        let expected = job.tries as usize + damaged.len() + early;
         // So does one that a worker spoils while the trial of its other lie waits for a key. That
         // worker is then barred, so it excuses no second run.
         let spoiled = sound.into_iter().filter(|&at| {
             relapsers(view, receipts[at]).into_iter().any(|worker| barred.insert(worker))
         });
         let spoiled = spoiled.take(all.saturating_sub(expected)).count();
-        let due = usize::from(job.attempts > 0)..=expected + spoiled;
+        let known_early = if view.record.early_runs.is_some() { early } else { 0 };
+        let due = usize::from(job.attempts > 0) + known_early..=expected + spoiled;
         let right = due.contains(&all) && (published || proved == 0);
         hold!(report, Receipts, right, "{name} has {all} receipts, {proved} of them for a proof");
         if published {
@@ -105,6 +107,14 @@ pub fn check(view: &View, convicts: &BTreeSet<(Address, Id)>, report: &mut Repor
     for (name, proved) in proofs.into_values() {
         hold!(report, Receipts, proved == 1, "the statement of {name} has {proved} paid proofs");
     }
+}
+
+/// Whether it may pay for early steps that no job's run carried on. `tries` does not count those.
+fn may_be_of_an_upload(view: &View, receipt: &Receipt) -> bool {
+    let lines = Vec::from_iter(receipt.workers.iter().flat_map(|it| &it.lines));
+    let is_possible = !receipt.proved && lines.iter().all(|line| line.barrier == 0);
+    let known = view.record.early_runs.as_ref();
+    is_possible && known.map_or(!lines.is_empty(), |runs| runs.contains(&receipt.run))
 }
 
 /// Gives the unchecked lines of its run's first receipt their new credits. Returns whether each had one.
@@ -150,9 +160,11 @@ fn forfeits_once_convicted(view: &View, feed: &[NumberedReceipt], report: &mut R
                     }
                     _ => continue,
                 };
-                // A run whose journal was damaged ends with no new try.
-                let is_given_up =
-                    |it: &&&Receipt| !it.proved && view.damaged_journal(it.run, line.end);
+                // A run whose journal was damaged ends with no new try, and so does an upload's.
+                let is_given_up = |it: &&&Receipt| {
+                    !it.proved && view.damaged_journal(it.run, line.end)
+                        || may_be_of_an_upload(view, it)
+                };
                 let paid = paid.len() - paid.iter().filter(is_given_up).count();
                 if announced.before(line).is_some_and(|(number, _)| number >= verdict.number) {
                     hold!(

@@ -97,9 +97,12 @@ impl World {
             (&mut self.cells[cell], before.is_none());
         match key.split('/').collect::<Vec<_>>()[..] {
             ["run", id] => {
-                let RunRecord { outline: Outline { schedule, .. }, .. } = decode(value)?;
+                let RunRecord { outline: Outline { schedule, .. }, proved, .. } = decode(value)?;
                 let journal = written.journals.entry(id.parse()?).or_default();
+                let is_early = !journal.is_on_record && proved == Some(false);
                 (journal.schedule, journal.is_on_record) = (schedule, true);
+                let early = self.cells[cell].feeds.record.early_runs.get_or_insert_default();
+                early.extend(is_early.then_some(id.parse::<Id>()?));
             }
             ["entry", id, _] => {
                 ensure!(is_new, "{key} was overwritten");

@@ -343,12 +343,31 @@ async fn lots_that_nobody_has_answered_leave_no_record_and_no_receipt() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue")]
-async fn an_unrecorded_answer_is_paid_though_its_worker_dies_with_the_leader() {
+async fn an_unrecorded_answer_is_paid_though_its_worker_is_away_for_minutes() {
     let (mut rig, tab) = Rig::start().await;
-    let _sound = rig.offer(&tab, 2).await.unwrap();
-    rig.answer(rig.truth()).await;
+    let _sound = rig.offer(&tab, 1).await.unwrap();
+    let held = [rig.answer(rig.truth()).await];
     rig.fail_over().await;
-    rig.come_back_with(&[]).await;
-    assert!(rig.earned().await == COST, "known issue: nobody has the answer any more");
+    tokio::time::sleep(Duration::from_secs(280)).await;
+    rig.come_back_with(&held).await;
+    let since = tokio::time::Instant::now();
+    assert_eq!(rig.earned().await, COST);
+    assert!(since.elapsed() < Duration::from_secs(1), "no lot is out any more");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_answer_that_dies_with_its_leader_and_its_worker_costs_no_other_pay_and_frames_nobody() {
+    let (mut rig, tab) = Rig::start().await;
+    let mut sound = rig.offer(&tab, 3).await.unwrap();
+    rig.answer(rig.truth()).await;
+    sound.next().await.unwrap().unwrap();
+    rig.answer(rig.truth()).await;
+    // No leader lasts for as long as the tab waits.
+    for _ in 0..6 {
+        rig.fail_over().await;
+        rig.come_back_with(&[]).await;
+        tokio::time::sleep(Duration::from_secs(60)).await;
+    }
+    assert_eq!(rig.leader.receipts(0, 100).await.unwrap().len(), 1);
+    assert_eq!((rig.earned().await, rig.is_convicted().await), (COST, false));
 }
