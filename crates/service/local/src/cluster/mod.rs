@@ -47,6 +47,8 @@ pub struct ClusterConfig {
     pub cells: u32,
     /// The subcommand that runs a coordinator, and flags of its own.
     pub coordinator_command: Vec<String>,
+    /// The CPUs that the coordinators share, if they are not those of this process.
+    pub coordinator_cpus: Option<String>,
     /// Given to every worker.
     pub worker_flags: Vec<String>,
     /// Added to every round trip between a worker and a coordinator.
@@ -79,6 +81,7 @@ impl ClusterConfig {
             coordinators: 1,
             cells: 1,
             coordinator_command: vec!["coordinator".into()],
+            coordinator_cpus: None,
             worker_flags: Vec::new(),
             link_delay: Duration::ZERO,
             bucket_delay: Duration::ZERO,
@@ -331,6 +334,9 @@ impl Coordinator {
             let proxy = network.proxy_for(&machine)?;
             launch = behind(&proxy, launch);
             on_network = Some((Endpoint { machine, port }, proxy));
+        }
+        if let Some(cpus) = &plan.coordinator_cpus {
+            launch = launch.on_cpus(cpus);
         }
         let is_new = plan.dir.join(FOUNDING).exists();
         let process = store_env
