@@ -5,12 +5,13 @@ use std::path::{Path, PathBuf};
 /// The name of the lab's binary.
 pub const LAB: &str = "shardproof-lab";
 /// The subcommands that are run with it, and not with `shardproof`.
-pub const LAB_COMMANDS: [&str; 15] = [
+pub const LAB_COMMANDS: [&str; 16] = [
     "demo",
     "demo-market",
     "bench",
     "bench-blame",
     "bench-sum",
+    "taped",
     "rogue",
     "hive",
     "pact",

@@ -166,10 +166,12 @@ impl Script for Faults {
 }
 
 impl Faults {
-    /// The same parts, for another rogue of this process to compete for.
-    pub(crate) fn for_next_player(&self) -> Self {
+    /// The same parts, for another rogue of this process to compete for. A hive's `member` sits so
+    /// many seats after the process's own.
+    pub(crate) fn for_next_player(&self, member: usize) -> Self {
         static PLAYERS: AtomicU64 = AtomicU64::new(0);
-        Self { player: PLAYERS.fetch_add(1, Relaxed), ..self.clone() }
+        let seat = self.seat.map(|it| Seat { index: (it.index + member as u64) % it.fleet, ..it });
+        Self { player: PLAYERS.fetch_add(1, Relaxed), seat, ..self.clone() }
     }
 
     /// The flags for the rogues of one machine.

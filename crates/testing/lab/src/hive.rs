@@ -20,11 +20,12 @@ const DISK_THREADS: usize = 8;
 
 /// Keeps so many workers running, in folders under `config.dir`. One that is banned is replaced by a
 /// new identity with an empty disk. So is one that has had its time, which is `lifetime` on average.
+/// `wrap` is told the number of the place, which a successor keeps.
 pub fn run<L: Logic + 'static>(
     config: &Config,
     workers: usize,
     lifetime: Option<Duration>,
-    wrap: impl Fn(Core) -> L + 'static,
+    wrap: impl Fn(usize, Core) -> L + 'static,
 ) -> Result<Infallible> {
     ensure!(config.ticket.is_none(), "a ticket admits one key, so a hive needs open admission");
     raise_file_limit();
@@ -39,8 +40,10 @@ pub fn run<L: Logic + 'static>(
     let runtime = runtime.max_blocking_threads(DISK_THREADS).enable_all().build()?;
     LocalSet::new().block_on(&runtime, async {
         let mut seats = JoinSet::new();
-        for config in members {
-            seats.spawn_local(keep_filled(machine.clone(), config, lifetime, wrap.clone()));
+        for (number, config) in members.into_iter().enumerate() {
+            let wrap = wrap.clone();
+            let wrap = move |core| wrap(number, core);
+            seats.spawn_local(keep_filled(machine.clone(), config, lifetime, wrap));
         }
         seats.join_next().await.context("a hive needs at least one worker")??
     })
@@ -56,12 +59,12 @@ async fn keep_filled<L: Logic>(
     machine: Machine,
     config: Config,
     lifetime: Option<Duration>,
-    wrap: Rc<impl Fn(Core) -> L>,
+    wrap: impl Fn(Core) -> L,
 ) -> Result<Infallible> {
     loop {
         let exponential = -(1.0 - rand::random::<f64>()).ln();
         let life = lifetime.map_or(Duration::MAX, |mean| mean.mul_f64(exponential));
-        let worker = run_on(machine.clone(), config.clone(), &*wrap, pending());
+        let worker = run_on(machine.clone(), config.clone(), &wrap, pending());
         timeout(life, worker).await.ok().transpose()?;
         let config = config.clone();
         spawn_blocking(move || {

@@ -71,6 +71,15 @@ pub struct Proved {
     pub fetched_after: Duration,
 }
 
+impl Sent {
+    /// A batch that was `due` then, and has just been acknowledged.
+    pub(crate) fn new(batch: &Batch, submitted: &Submitted, due: Instant) -> Self {
+        let (number, public, witness_bytes) =
+            (batch.number, batch.public.clone(), submitted.witness_bytes);
+        Self { number, public, due, witness_bytes, acknowledged_after: due.elapsed() }
+    }
+}
+
 impl Batches {
     /// `next` is the number of the first batch to make.
     pub fn new(tenant: &str, witnesses: impl Witnesses, public_inputs: u32, next: u64) -> Self {
@@ -125,9 +134,21 @@ impl Tenant {
         file: &Path,
         options: RegisterOptions,
     ) -> Result<Self> {
+        let tenant = Self::without_shards(name, config, witnesses, file, options).await?;
+        tenant.client.prepare(tenant.circuit.id).await?;
+        Ok(tenant)
+    }
+
+    /// The same, and it fetches the shards only if it comes to slice.
+    pub(crate) async fn without_shards(
+        name: &str,
+        config: ClientConfig,
+        witnesses: impl Witnesses,
+        file: &Path,
+        options: RegisterOptions,
+    ) -> Result<Self> {
         let client = Client::new(config)?;
         let circuit = client.register_with(file, options, |_| {}).await?;
-        client.prepare(circuit.id).await?;
         let key = Arc::new(client.verifying_key(circuit.id).await?);
         let known = client.jobs(None, 1).await?.next_batch;
         let unfinished = client.jobs(Some(known), 1).await?.jobs;
@@ -148,10 +169,9 @@ impl Tenant {
 
     /// Its first half, after which the batch's witnesses are not needed.
     pub async fn send(&self, batch: &Batch, options: SubmitOptions, due: Instant) -> Result<Sent> {
-        let (number, public) = (batch.number, batch.public.clone());
-        let Submitted { witness_bytes, .. } =
-            self.client.submit_all(self.circuit.id, number, &batch.witnesses, options).await?;
-        Ok(Sent { number, public, due, witness_bytes, acknowledged_after: due.elapsed() })
+        let sending =
+            self.client.submit_all(self.circuit.id, batch.number, &batch.witnesses, options);
+        Ok(Sent::new(batch, &sending.await?, due))
     }
 
     /// Its second half.

@@ -10,7 +10,7 @@ use shardproof_circuit::generate::Kind;
 use shardproof_client::RegisterOptions;
 use shardproof_client::{ClientConfig, SubmitOptions};
 
-use super::sender::{Sender, Stocked};
+use super::sender::{Sender, Stocked, Way};
 use crate::rogue::ACCOMPLICE;
 use crate::workload::Workload;
 
@@ -24,11 +24,11 @@ pub struct Accomplice {
 }
 
 impl Accomplice {
-    pub async fn register(config: ClientConfig, binary: Option<&Path>, dir: &Path) -> Result<Self> {
+    pub async fn register(config: ClientConfig, way: Way<'_>, dir: &Path) -> Result<Self> {
         let workload = Workload::generate(Kind::Random, GATES, 1, dir.join("tiny-circuit"))?;
         let options =
             RegisterOptions { chunk_size: Some(CHUNK_SIZE), ..RegisterOptions::default() };
-        let sender = Sender::register(ACCOMPLICE, config, binary, &workload, options).await?;
+        let sender = Sender::register(ACCOMPLICE, config, way, &workload, options).await?;
         Ok(Self { sender, dir: dir.to_owned() })
     }
 

@@ -42,6 +42,7 @@ impl Cast {
             [seeded(fault), vec![seat, format!("--pact={}", self.pact.display())]].concat()
         };
         let mut flags = match options.scenario {
+            _ if let Some(reel) = &options.reel => reel.flags(options, seat, &self.parts),
             Scenario::Straggler => seeded("straggler"),
             Scenario::Rotating => seeded("rotating"),
             Scenario::Cheater => seeded("cheater"),
@@ -67,7 +68,7 @@ impl Cast {
             flags.push(format!("--behaviour=slow:{}", 1.0 / speed));
         }
         if options.cluster.hive.is_some() {
-            flags.push(format!("--workers={}", (options.workers + seat) / options.seats()));
+            flags.push(format!("--workers={}", options.hive_size(seat)));
             flags.extend(options.lifetime_s().map(|seconds| format!("--lifetime-s={seconds}")));
             flags.extend(self.circuit());
             return Role::Hive(flags);

@@ -24,11 +24,32 @@ use crate::cluster::{Cluster, ClusterConfig, Worker};
 use crate::damage::Lone;
 use crate::faults::{BLOW_IS_DUE, Faults};
 use crate::one_machine::OneMachine;
+use crate::process::{Process, move_self_to};
 use crate::rogue::{Event, read_logs};
 
 const TIME_TO_JOIN: Duration = Duration::from_millis(1500);
 /// It is all spent only if a liar can no longer get its inputs.
 const TIME_TO_LIE: Duration = Duration::from_secs(20);
+
+/// A throttled leader is frozen once in each such period.
+const THROTTLING: Duration = Duration::from_millis(40);
+
+/// It thaws when dropped, since the jobs may end first.
+struct Frozen<'a>(&'a Process);
+
+impl Frozen<'_> {
+    async fn keep(process: &Process, time: Duration) {
+        process.freeze();
+        let _frozen = Frozen(process);
+        sleep(time).await;
+    }
+}
+
+impl Drop for Frozen<'_> {
+    fn drop(&mut self) {
+        self.0.thaw();
+    }
+}
 
 pub struct Local {
     pub cluster: Arc<Cluster>,
@@ -54,8 +75,9 @@ impl Local {
     ) -> Result<Self> {
         // Another commit may need more gates for the same constraints.
         let gates = if options.binaries.is_some() { 2 * gates } else { gates };
-        let setup =
-            OneMachine::new(binary, dir).setup_under(options.scheme, options.setup_gates(gates))?;
+        let kept = options.reel.as_ref().map_or(dir, |reel| &reel.tape.dir);
+        let setup = OneMachine::new(binary, kept)
+            .setup_under(options.scheme, options.setup_gates(gates))?;
         let mut plan = ClusterConfig::new(binary, dir, setup, tenants);
         let asked = &options.cluster;
         (plan.coordinators, plan.cells) = (options.coordinators(), asked.cells);
@@ -78,7 +100,13 @@ impl Local {
             plan.store_variables = crate::stores::environment(&config);
             plan.store_variables.retain(|(name, _)| name.starts_with("SHARDPROOF_S3"));
         }
+        // The stores, and later the workers, inherit this process's CPUs.
+        if let Some([coordinators, stores, _]) = &asked.cpus {
+            plan.coordinator_cpus = Some(coordinators.clone());
+            move_self_to(stores)?;
+        }
         let cluster = Arc::new(Cluster::launch(plan).await?);
+        asked.cpus.iter().try_for_each(|[.., rest]| move_self_to(rest))?;
         let operator = Observer::new(cluster.credentials.operator(&cluster.urls())?)?;
         tokio::select! {
             leader = operator.leader() => leader?,
@@ -199,10 +227,15 @@ impl Local {
         let _down = self.leader_down.lock().await;
         let leader = &self.cluster.coordinators[self.operator.leader_in_turn(0).await?];
         if let Some(seconds) = self.options.cluster.freeze_s {
-            self.count("leader_frozen", 1);
-            leader.process.freeze();
-            sleep(Duration::try_from_secs_f64(seconds)?).await;
-            leader.process.thaw();
+            let (whole, share) =
+                (Duration::try_from_secs_f64(seconds)?, self.options.cluster.freeze_share);
+            self.count(if share.is_some() { "leader_throttled" } else { "leader_frozen" }, 1);
+            let (frozen, began) =
+                (share.map_or(whole, |it| THROTTLING.mul_f64(it)), Instant::now());
+            while began.elapsed() < whole {
+                Frozen::keep(&leader.process, frozen).await;
+                sleep(THROTTLING.saturating_sub(frozen)).await;
+            }
             return Ok(());
         }
         self.count("leader_killed", 1);

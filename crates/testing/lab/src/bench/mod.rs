@@ -21,6 +21,7 @@ mod roster;
 mod sender;
 mod start;
 mod summary;
+pub mod taped;
 mod yardstick;
 
 use std::fs;
@@ -47,9 +48,10 @@ use meter::{Meter, Reading, Readings};
 use observer::Observer;
 use phase::{Measured, Phase, Planned, Rig};
 use record::{Line, Record};
-use report::Sample;
+pub(crate) use report::Sample;
 use roster::Roster;
-use sender::Sender;
+use sender::{Sender, Way};
+use taped::{Costs, Figures, Ledger};
 
 pub use network::Network;
 pub use options::{Options, Scenario};
@@ -69,7 +71,11 @@ pub async fn run(options: Options, binary: &Path, dir: &Path) -> Result<Report> 
         other.map(|path| path.canonicalize().with_context(|| missing(&path))).transpose()?;
     let (other, binary) = (other.as_deref(), other.as_deref().unwrap_or(binary));
     let format = if other.is_some() { Format::Source } else { Format::Converted };
-    let workloads = Workload::prepare(&options.workload, format, options.seed, dir)?;
+    let workloads = match &options.reel {
+        Some(reel) => vec![reel.workload(&options, dir)?],
+        None => Workload::prepare(&options.workload, format, options.seed, dir)?,
+    };
+    let way = other.map_or(Way::Library, Way::Commands);
     let workload = &workloads[0];
     let names = tenant_names(options.tenants());
     let (mut rig, credentials, urls) =
@@ -81,7 +87,7 @@ pub async fn run(options: Options, binary: &Path, dir: &Path) -> Result<Report> 
     if rig.options.scenario == Scenario::Anchor {
         let config = credentials.tenant(&urls, ACCOMPLICE)?;
         let config = ClientConfig { cache: Some(dir.join("tiny-shards")), ..config };
-        rig.accomplice = Some(Accomplice::register(config, other, dir).await?);
+        rig.accomplice = Some(Accomplice::register(config, way, dir).await?);
     }
     let (rig, circuit) = (Arc::new(rig), &workload.circuit);
     let options = &rig.options;
@@ -95,14 +101,16 @@ pub async fn run(options: Options, binary: &Path, dir: &Path) -> Result<Report> 
         let config = credentials.tenant(&urls, name)?;
         Ok(ClientConfig { cache: cache.clone(), patience: patience.max(config.patience), ..config })
     };
-    let roster = Roster::register(options, &workloads, other, config).await?;
+    let way = options.reel.as_ref().map_or(way, |reel| Way::Tape(reel, options.workload.witnesses));
+    let roster = Roster::register(options, &workloads, way, config).await?;
     for workload in &workloads {
         if !options.check_local && workload.circuit.starts_with(dir) {
             fs::remove_file(&workload.circuit)?;
         }
     }
 
-    let timings = time(&rig, &roster).await?;
+    let mut timings = time(&rig, &roster).await?;
+    let costs = timings.costs.take().map(|costs| (timings.timed.began, costs));
     let mut report = timings.report(options, workload, &roster.spared[0], yardstick_us)?;
     report.joined_s = joined_s;
     report.sum_up_jobs();
@@ -137,6 +145,9 @@ pub async fn run(options: Options, binary: &Path, dir: &Path) -> Result<Report> 
         report.faults = local.faults();
         report.errors.extend(local.casualties(&report.convicted));
         report.settle_blame(&read_logs(&local.cluster.logs())?);
+    }
+    if let Some((reel, costs)) = options.reel.as_ref().zip(costs) {
+        report.taped = Some(Figures::new(reel, options, &report, costs, dir)?);
     }
     if options.check_local {
         let machine = OneMachine::new(binary, dir);
@@ -200,6 +211,8 @@ struct Timings {
     capacity: Option<f64>,
     rate: Option<f64>,
     timed: Measured,
+    /// Of the timed jobs, if a tape was played.
+    costs: Option<Costs>,
 }
 
 async fn time(rig: &Arc<Rig>, roster: &Roster) -> Result<Timings> {
@@ -245,18 +258,22 @@ async fn time(rig: &Arc<Rig>, roster: &Roster) -> Result<Timings> {
         clean.as_ref().map(median_latency).transpose()?.map(Duration::from_secs_f64);
     // Every part draws the whole market's jobs, and sends those of its own tenants.
     let times = arrivals.times(options.jobs, options.seed);
-    let mut senders = options.shares().senders(options.jobs, options.tenants(), options.seed);
-    let swung = senders[options.jobs / 2..].iter_mut().filter(|it| load.swing && **it < 2);
-    swung.for_each(|sender| *sender = 1 - *sender);
     let plan = |(number, sender): (usize, &usize)| {
         let due = times.as_ref().map(|times| times[number]);
         Some(Planned { tenant: roster.timed.get(sender)?.clone(), due })
     };
-    let jobs: Vec<_> = senders.iter().enumerate().filter_map(plan).collect();
+    let jobs: Vec<_> = options.senders().iter().enumerate().filter_map(plan).collect();
     ensure!(!jobs.is_empty(), "no job falls to this part; raise --jobs");
+    let timed = rig.run(Phase { name: "job", jobs, is_timed: true, arrivals, strike_within });
+    let is_played = options.reel.as_ref().is_some_and(|reel| !reel.is_recording);
+    let Some(local) = rig.local.as_ref().filter(|_| is_played) else {
+        return Ok(Timings { clean, capacity, rate, timed: timed.await?, costs: None });
+    };
+    let mut ledger = Ledger::open(local.cluster.clone(), rig.operator.clone()).await;
     let timed =
-        rig.run(Phase { name: "job", jobs, is_timed: true, arrivals, strike_within }).await?;
-    Ok(Timings { clean, capacity, rate, timed })
+        tokio::select! { timed = timed => timed?, never = ledger.follow() => match never {} };
+    let costs = Some(ledger.close(timed.jobs.len()).await);
+    Ok(Timings { clean, capacity, rate, timed, costs })
 }
 
 fn median_latency(phase: &Measured) -> Result<f64> {

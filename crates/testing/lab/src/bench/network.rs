@@ -11,6 +11,8 @@ use crate::cluster::{Access, Topology};
 const SPEEDS: [(f64, f64); 3] = [(0.5, 1.0), (0.35, 0.6), (0.15, 0.3)];
 const LINKS: [(f64, Access); 3] =
     [(0.5, access(20_000, 500.0)), (0.3, access(80_000, 100.0)), (0.2, access(180_000, 500.0))];
+/// The shortest round trip to a worker.
+pub(super) const NEAREST: Duration = LINKS[0].1.round_trip;
 const SERVERS: Access = access(250, 1000.0);
 const TENANTS: Access = access(20_000, 1000.0);
 

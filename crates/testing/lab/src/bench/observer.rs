@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures::FutureExt;
-use futures::future::select_ok;
+use futures::future::{join_all, select_ok};
 use serde::Deserialize;
 use serde::de::{DeserializeOwned, IgnoredAny};
 use shardproof_client::ClientConfig;
@@ -143,6 +143,16 @@ impl Observer {
             sleep(POLL).await;
             self.leader().await?;
         }
+    }
+
+    /// Each coordinator's page. It is empty if that does not answer.
+    pub async fn metrics(&self) -> Vec<String> {
+        let page = async |url| {
+            let call = self.http.get(format!("{url}/metrics")).bearer_auth(&self.config.token);
+            call.send().await?.error_for_status()?.text().await
+        };
+        let pages = join_all(self.config.urls.iter().map(page)).await;
+        pages.into_iter().map(Result::unwrap_or_default).collect()
     }
 
     pub async fn workers(&self) -> Result<Vec<Worker>> {

@@ -14,6 +14,7 @@ use shardproof_prover::Scheme;
 use super::arrivals::Shares;
 use super::network::{self, Network};
 use super::start::StartAt;
+use super::taped::Reel;
 use crate::faults::Seat;
 use crate::workload;
 
@@ -158,6 +159,9 @@ pub struct Options {
     /// Write a line to this file as each timed batch ends, for `bench-sum`.
     #[arg(long, value_name = "FILE", help_heading = "Separate machines")]
     pub record: Option<PathBuf>,
+    /// If tenants and workers play a tape, or record one.
+    #[arg(skip)]
+    pub(super) reel: Option<Reel>,
 }
 
 #[derive(Clone, Debug, clap::Args)]
@@ -204,7 +208,7 @@ pub struct LoadOptions {
     pub witness_gib: f64,
 }
 
-#[derive(Clone, Debug, clap::Args)]
+#[derive(Clone, Debug, Default, clap::Args)]
 #[command(next_help_heading = "The local cluster")]
 pub struct ClusterOptions {
     /// What lies between the processes.
@@ -243,6 +247,12 @@ pub struct ClusterOptions {
     /// Freeze it for so many seconds instead.
     #[arg(long, requires = "kill_leader_at_s", value_parser = positive)]
     pub freeze_s: Option<f64>,
+    /// For that time, freeze it only for this share of every 40 ms, as a crowded host does.
+    #[arg(long, requires = "freeze_s", value_parser = share)]
+    pub freeze_share: Option<f64>,
+    /// The CPUs of the coordinators, of the stores, and of the workers and tenants, as 0-15:16-23:24-31.
+    #[arg(long, value_parser = three_lists)]
+    pub cpus: Option<[String; 3]>,
     // Every blow lands, however short a job is. Off, since the wait would count as latency. Turn it
     // on in tests. See journal/bugs/blow-races-a-short-job.md.
     /// In crash, failover and mute, workers hold each job's last step until its leader is struck.
@@ -321,7 +331,15 @@ impl Options {
         self.plays(0)
     }
 
-    pub(super) fn shares(&self) -> Shares {
+    /// The tenant of each timed job.
+    pub(super) fn senders(&self) -> Vec<usize> {
+        let mut senders = self.shares().senders(self.jobs, self.tenants(), self.seed);
+        let swung = senders[self.jobs / 2..].iter_mut().filter(|it| self.load.swing && **it < 2);
+        swung.for_each(|sender| *sender = 1 - *sender);
+        senders
+    }
+
+    fn shares(&self) -> Shares {
         let usual =
             if self.scenario == Scenario::Market { 0.5 } else { 1.0 / self.tenants() as f64 };
         self.load.zipf.map_or(Shares::First(self.load.skew.unwrap_or(usual)), Shares::Zipf)
@@ -330,6 +348,11 @@ impl Options {
     /// How many processes the workers are.
     pub(super) fn seats(&self) -> usize {
         self.workers.div_ceil(self.cluster.hive.unwrap_or(1))
+    }
+
+    /// How many workers the process in this seat has.
+    pub(super) fn hive_size(&self, seat: usize) -> usize {
+        (self.workers + seat) / self.seats()
     }
 
     pub(super) fn lifetime_s(&self) -> Option<u32> {
@@ -377,7 +400,16 @@ impl Options {
     }
 }
 
-fn positive(text: &str) -> Result<f64, &'static str> {
+fn three_lists(text: &str) -> Result<[String; 3], &'static str> {
+    let lists = Vec::from_iter(text.split(':').map(String::from));
+    lists.try_into().or(Err("write three lists of CPUs, as 0-15:16-23:24-31"))
+}
+
+fn share(text: &str) -> Result<f64, &'static str> {
+    positive(text).ok().filter(|&share| share < 1.0).ok_or("write a number between 0 and 1")
+}
+
+pub(super) fn positive(text: &str) -> Result<f64, &'static str> {
     text.parse()
         .ok()
         .filter(|number: &f64| number.is_normal() && *number > 0.0)

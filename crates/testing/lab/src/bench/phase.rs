@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use futures::{FutureExt, StreamExt, stream};
@@ -64,6 +64,7 @@ pub struct Measured {
     pub jobs: Vec<Job>,
     pub before: Reading,
     pub after: Reading,
+    pub began: SystemTime,
     pub elapsed: Duration,
     /// Thread-seconds that the fleet had. Between jobs that follow each other it has none.
     pub fleet_s: f64,
@@ -105,7 +106,7 @@ impl Rig {
             async move {
                 let place = places.acquire_owned().await?;
                 let tenant = job.tenant.clone();
-                let make = move || tenant.submitter.batches().numbered(number, witnesses, &dir);
+                let make = move || tenant.submitter.make(number, witnesses, &dir);
                 anyhow::Ok((job, spawn_blocking(make).await??, place))
             }
         };
@@ -197,6 +198,7 @@ impl Rig {
             None => send_all.await?,
         };
         let elapsed = start.elapsed();
+        let began = SystemTime::now() - elapsed;
         let counts = self.counts().await?.since(&earlier);
         jobs.sort_by_key(|&(number, _)| number);
         // Work that is still running was caused by these jobs, and is theirs to pay for.
@@ -217,6 +219,7 @@ impl Rig {
             jobs: jobs.into_iter().map(|(_, job)| job).collect(),
             before,
             after,
+            began,
             elapsed,
             witnesses_made_late: phase.jobs.iter().skip(ahead).flat_map(|job| job.due).count(),
         })

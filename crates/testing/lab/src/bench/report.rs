@@ -11,6 +11,7 @@ use super::barriers::Barrier;
 use super::blame::{Culprits, Turn};
 use super::network::Network;
 use super::options::Scenario;
+use super::taped::Figures;
 use crate::rogue::Record;
 use crate::tenant::Proved;
 
@@ -97,6 +98,8 @@ pub struct Report {
     pub equal_to_local: Option<usize>,
     /// Every promise that was seen to be broken.
     pub errors: Vec<String>,
+    #[serde(skip_deserializing, skip_serializing_if = "Option::is_none")]
+    pub taped: Option<Figures>,
     pub each_job: Vec<Job>,
 }
 
@@ -304,6 +307,9 @@ impl fmt::Display for Spread {
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if let Some(taped) = &self.taped {
+            return taped.write(self, f);
+        }
         let Self { kind, gates, chunks, workers, verified, jobs, .. } = self;
         write!(
             f,

@@ -1,7 +1,6 @@
 //! The tenants that this machine plays, each with its circuit registered.
 
 use std::collections::BTreeMap;
-use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::Result;
@@ -10,7 +9,7 @@ use shardproof_client::ClientConfig;
 use shardproof_local::tenants::tenant_names;
 
 use super::options::Options;
-use super::sender::Sender;
+use super::sender::{Sender, Way};
 use crate::workload::Workload;
 
 const REGISTERING_AT_ONCE: usize = 4;
@@ -23,11 +22,10 @@ pub struct Roster {
 }
 
 impl Roster {
-    /// With a `binary`, everything goes through its commands.
     pub async fn register(
         options: &Options,
         workloads: &[Workload],
-        binary: Option<&Path>,
+        way: Way<'_>,
         config: impl Fn(&str) -> Result<ClientConfig>,
     ) -> Result<Self> {
         let count = options.tenants();
@@ -35,7 +33,7 @@ impl Roster {
         let register = async |at: usize| {
             let (name, workload) = (&names[at], &workloads[circuit(at)]);
             let sender =
-                Sender::register(name, config(name)?, binary, workload, options.registration());
+                Sender::register(name, config(name)?, way, workload, options.registration());
             anyhow::Ok(Arc::new(sender.await?))
         };
         let ours = || (0..count).filter(|&tenant| options.plays(tenant));
@@ -50,7 +48,9 @@ impl Roster {
                 None => Ok((tenant, register(name).await?)),
             }
         });
-        let timed = timed.buffered(REGISTERING_AT_ONCE).try_collect().await?;
+        // A tape's tenants fetch no shards, and those who register together share one check of the keys.
+        let at_once = if matches!(way, Way::Tape(..)) { count } else { REGISTERING_AT_ONCE };
+        let timed = timed.buffered(at_once).try_collect().await?;
         Ok(Self { spared: spared.into_values().collect(), timed })
     }
 }

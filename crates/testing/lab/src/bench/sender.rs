@@ -15,6 +15,7 @@ use tokio::task::spawn_blocking;
 use super::commands::{CommandLineTenant, Commands};
 use super::observer::Observer;
 use super::report::Outcome;
+use super::taped::{Reel, TapedTenant};
 use crate::tenant::{Batch, Batches, Tenant};
 use crate::workload::Workload;
 
@@ -47,6 +48,11 @@ pub trait Submitter: Send + Sync {
 
     fn batches(&self) -> &Batches;
 
+    /// It blocks.
+    fn make(&self, number: u64, witnesses: u16, dir: &Path) -> Result<Batch> {
+        self.batches().numbered(number, witnesses, dir)
+    }
+
     /// Succeeds only once the proof is verified here, against the batch's own public inputs.
     async fn prove(
         &self,
@@ -68,24 +74,37 @@ pub struct Sender {
     observer: Observer,
 }
 
+/// How a tenant sends its batches.
+#[derive(Clone, Copy)]
+pub enum Way<'a> {
+    Library,
+    /// Everything goes through the commands of this binary.
+    Commands(&'a Path),
+    /// It sends a tape's batches, which have so many witnesses.
+    Tape(&'a Reel, u16),
+}
+
 impl Sender {
-    /// With a `binary`, everything goes through its commands.
     pub async fn register(
         name: &str,
         config: ClientConfig,
-        binary: Option<&Path>,
+        way: Way<'_>,
         workload: &Workload,
         options: RegisterOptions,
     ) -> Result<Self> {
         let observer = Observer::new(config.clone())?;
-        let submitter: Box<dyn Submitter> = match binary {
-            Some(binary) => {
+        let (made, file) = (workload.witnesses.clone(), &workload.circuit);
+        let submitter: Box<dyn Submitter> = match way {
+            Way::Commands(binary) => {
                 let commands = Commands { binary: binary.to_owned(), config };
                 Box::new(CommandLineTenant::register(name, commands, workload, options).await?)
             }
-            None => {
-                let (witnesses, file) = (workload.witnesses.clone(), &workload.circuit);
-                Box::new(Tenant::register_with(name, config, witnesses, file, options).await?)
+            Way::Library => {
+                Box::new(Tenant::register_with(name, config, made, file, options).await?)
+            }
+            Way::Tape(reel, witnesses) => {
+                let tenant = Tenant::without_shards(name, config, made, file, options).await?;
+                Box::new(TapedTenant { tenant, reel: reel.clone(), witnesses })
             }
         };
         Ok(Self {

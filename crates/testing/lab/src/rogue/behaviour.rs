@@ -72,9 +72,12 @@ pub enum Behaviour {
     StaleLot,
     /// Compiles calculators, and answers no lot.
     SitOnLots,
+    /// A wrong commitment to the wires, in the batches whose spoiled attempt is on a tape. The error is
+    /// always the same and messages add up, so that attempt is the same whichever chunk has the lie.
+    TapedLie,
 }
 
-const NAMES: [(&str, Behaviour); 32] = [
+const NAMES: [(&str, Behaviour); 33] = [
     ("honest", Behaviour::Honest),
     ("lie:wires", Behaviour::Lie(Step::Wires)),
     ("lie:lanes", Behaviour::Lie(Step::Lanes)),
@@ -107,6 +110,7 @@ const NAMES: [(&str, Behaviour); 32] = [
     ("false-lot", Behaviour::FalseLot),
     ("stale-lot", Behaviour::StaleLot),
     ("sit-on-lots", Behaviour::SitOnLots),
+    ("taped-lie", Behaviour::TapedLie),
 ];
 
 impl Behaviour {

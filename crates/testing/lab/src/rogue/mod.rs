@@ -19,13 +19,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use shardproof_circuit::Digest;
-use shardproof_protocol::{Address, Hello, Id, Order, Reply, Report, Request};
+use shardproof_protocol::{Address, Hello, Id, Order, Reply, Report, Request, WrongInput};
 use shardproof_prover::Step;
 use shardproof_verifier::Relation;
-use shardproof_worker::{self as worker, Action, Computed, Core, Logic, Task};
+use shardproof_worker::{self as worker, Action, Computed, Core, Logic, Task, Work};
 
 use crate::faults::Seat;
+use crate::tape::{Player, is_spoilable};
 pub use anchor::ACCOMPLICE;
 pub use behaviour::Behaviour;
 use lies::{
@@ -41,6 +43,9 @@ pub use troupe::Troupe;
 
 /// A sleeper is honest in so many runs.
 const RUNS_ASLEEP: u32 = 2;
+
+/// Chooses the bytes that are signed.
+pub(crate) type Encode = Box<dyn FnOnce(&mut Work) -> Result<Bytes, WrongInput> + Send>;
 
 /// The real worker, with a script of misbehaviour around it.
 pub struct Rogue {
@@ -73,6 +78,8 @@ pub struct Rogue {
     climber: Option<Climber>,
     pretence: pretence::Pretence,
     runs_served: u32,
+    /// If its true answers come from a tape.
+    player: Option<Player>,
 }
 
 #[derive(Clone)]
@@ -94,7 +101,8 @@ impl Logic for Rogue {
     }
 
     fn handle(&mut self, now: Duration, event: worker::Event) -> Vec<Action> {
-        let mut out = Vec::new();
+        let (mut out, due) = (Vec::new(), self.player.as_ref().and_then(|_| self.wake_at()));
+        self.player.iter_mut().for_each(|player| player.woken(now, due));
         let for_core = match event {
             worker::Event::Order(order) if self.insistence.withholds(&order) => None,
             worker::Event::Order(order) => {
@@ -102,7 +110,8 @@ impl Logic for Rogue {
             }
             worker::Event::Computed(computed) => {
                 let (started, factor) = self.tasks.remove(&computed.request()).expect("it began");
-                let mut took = (now - started).mul_f64(factor);
+                let played = self.player.as_mut().and_then(|it| it.played(computed.request()));
+                let mut took = played.unwrap_or(now - started).mul_f64(factor);
                 // A slow machine would still be at work on the other, and the two would share it.
                 if let Some((other, ..)) = self.slowed.first_mut() {
                     let shared = took.min(other.saturating_sub(started));
@@ -121,12 +130,21 @@ impl Logic for Rogue {
             }
             _ => Some(event),
         };
-        let mut events = Vec::from_iter(for_core.map(|event| (event, Duration::ZERO)));
+        let arrivals = self.player.iter_mut().flat_map(|player| player.arrivals(now));
+        let events = for_core.into_iter().chain(arrivals);
+        let mut events = Vec::from_iter(events.map(|event| (event, Duration::ZERO)));
         let done = self.slowed.extract_if(.., |(due, ..)| *due <= now);
         let done = done.inspect(|(.., it)| self.insistence.computed(it.request()));
         events.extend(done.map(|(_, started, it)| (worker::Event::Computed(it), now - started)));
         for (event, worked) in events {
+            if let (Some(player), worker::Event::Fetched { item, .. }) = (&mut self.player, &event)
+            {
+                player.fetched(now, *item);
+            }
             for action in self.core.handle(now, event) {
+                if self.player.as_mut().is_some_and(|player| player.takes_over(now, &action)) {
+                    continue;
+                }
                 match action {
                     Action::Compute(task) => out.push(Action::Compute(self.rig(now, task))),
                     Action::Calculate(mut calculation) => {
@@ -154,7 +172,9 @@ impl Logic for Rogue {
 
     fn wake_at(&self) -> Option<Duration> {
         let slowed = self.slowed.iter().map(|(due, ..)| *due).min();
-        let others = [slowed, self.pretence.renewal, self.anchor.wake_at()].into_iter().flatten();
+        let fetched = self.player.as_ref().and_then(Player::wake_at);
+        let others =
+            [slowed, fetched, self.pretence.renewal, self.anchor.wake_at()].into_iter().flatten();
         self.held.iter().map(|(due, _)| *due).chain(self.pongs.iter().copied()).chain(others).min()
     }
 }
@@ -186,6 +206,7 @@ impl Rogue {
             climber: None,
             pretence: Default::default(),
             runs_served: 0,
+            player: None,
         }
     }
 
@@ -233,6 +254,7 @@ impl Rogue {
                 self.pretence.release(*run);
                 self.anchor.release(*run);
                 self.mute.release(*run);
+                self.player.iter_mut().for_each(|player| player.release(*run));
                 let is_in_hand = |digest: &Digest| {
                     self.tasks.contains_key(digest)
                         || self.slowed.iter().any(|(.., done)| done.request() == *digest)
@@ -308,9 +330,18 @@ impl Rogue {
 
     fn rig(&mut self, now: Duration, mut task: Task) -> Task {
         let digest = task.request().digest();
+        match (self.begin(now, digest), &mut self.player) {
+            (lie, Some(player)) => player.rig(digest, &mut task, lie),
+            (Some(lie), None) => task.sign_instead(lie),
+            (None, None) => {}
+        }
+        task
+    }
+
+    /// Returns what the task signs in place of the truth, if anything.
+    fn begin(&mut self, now: Duration, digest: Digest) -> Option<Encode> {
         let (_, slowness) = self.tasks.entry(digest).insert_entry((now, 1.0)).into_mut();
-        let plan = self.plans.get(&digest);
-        let Some(Intent { request, mut behaviours, .. }) = plan.cloned() else { return task };
+        let Intent { request, mut behaviours, .. } = self.plans.get(&digest)?.clone();
         behaviours.extend(self.script.last_moment_lie(&request));
         for behaviour in &behaviours {
             if let Behaviour::Slow(factor) = behaviour {
@@ -318,27 +349,27 @@ impl Rogue {
             }
         }
         self.log.write(Event::Computed, self.me(), &request);
-        if let Some(forgery) = behaviours.iter().find_map(|&each| self.forgery(each, &request)) {
-            let (log, me) = (self.log.clone(), self.me());
-            task.sign_instead(move |work| {
-                let forged = forgery(work)?;
-                if forged.is_lie {
-                    log.write(Event::Lie, me, work.request);
-                }
-                Ok(forged.bytes.into())
-            });
-        }
-        task
+        let forgery = behaviours.iter().find_map(|&each| self.forgery(each, &request))?;
+        let (log, me) = (self.log.clone(), self.me());
+        Some(Box::new(move |work| {
+            let forged = forgery(work)?;
+            if forged.is_lie {
+                log.write(Event::Lie, me, work.request);
+            }
+            Ok(forged.bytes.into())
+        }))
     }
 
     fn forgery(&mut self, behaviour: Behaviour, request: &Request) -> Option<Forgery> {
         let step = request.query.step();
-        let mut first_opening = || step == Step::Open && self.cancelled_in.insert(request.job.run);
+        let mut first = |at| step == at && self.cancelled_in.insert(request.job.run);
         match behaviour {
             Behaviour::Lie(at) => (at == step).then(one_value::forge),
             Behaviour::LieThenSilent => Some(one_value::forge()),
-            Behaviour::CancelUp => first_opening().then(|| cancelling::forge(1)),
-            Behaviour::CancelDown => first_opening().then(|| cancelling::forge(-1)),
+            Behaviour::CancelUp => first(Step::Open).then(|| cancelling::forge(1)),
+            Behaviour::CancelDown => first(Step::Open).then(|| cancelling::forge(-1)),
+            Behaviour::TapedLie => (is_spoilable(request.job.batch) && first(Step::Wires))
+                .then(|| cancelling::forge(1)),
             Behaviour::OtherWitness => Some(self.doubles.forge()),
             Behaviour::ZeroHelper => Some(zero_helper::forge()),
             Behaviour::FittedHelper => Some(fitted_helper::forge()),
@@ -374,6 +405,12 @@ impl Rogue {
             _ => Duration::ZERO,
         });
         let due = now + delays.sum::<Duration>();
+        if let Some(player) = &mut self.player {
+            let far = |it: &Behaviour| if let Behaviour::Far(far) = it { Some(*far) } else { None };
+            let far = plan.behaviours.iter().filter_map(far).sum();
+            let times = [plan.assigned, now - worked, now];
+            player.note((reply.request(), request), times, [far, due - now - far]);
+        }
         if due > now + Duration::from_secs(1) {
             let Request { job, place, .. } = &**request;
             let (now, due) = (now.as_millis(), due.as_millis());

@@ -29,5 +29,7 @@ pub struct Args {
 pub fn run(Args { workers, lifetime_s, worker, conduct }: Args) -> Result<Outcome> {
     let lifetime = lifetime_s.map(|seconds| Duration::from_secs(seconds.into()));
     let (config, troupe) = (worker.prepare_process(workers), conduct.troupe()?);
-    match hive::run(&config, workers as usize, lifetime, move |core| troupe.cast(core))? {}
+    match hive::run(&config, workers as usize, lifetime, move |member, core| {
+        troupe.cast(member, core)
+    })? {}
 }

@@ -16,6 +16,7 @@ mod simulate;
 mod simulate_autoscale;
 mod simulate_fleet;
 mod simulate_lending;
+mod taped;
 mod underpayer;
 
 use std::process::ExitCode;
@@ -29,6 +30,7 @@ enum Command {
     Bench(bench::Args),
     BenchBlame(bench_blame::Args),
     BenchSum(bench_sum::Args),
+    Taped(taped::Args),
     Rogue(Box<rogue::Args>),
     Hive(Box<hive::Args>),
     Pact(pact::Args),
@@ -51,6 +53,7 @@ fn main() -> ExitCode {
         Command::Bench(args) => bench::run(args, output),
         Command::BenchBlame(args) => bench_blame::run(args, output),
         Command::BenchSum(args) => bench_sum::run(args, output),
+        Command::Taped(args) => taped::run(args, output),
         Command::Rogue(args) => rogue::run(*args, output),
         Command::Hive(args) => hive::run(*args),
         Command::Pact(args) => pact::run(args),

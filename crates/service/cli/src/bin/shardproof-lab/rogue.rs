@@ -6,6 +6,7 @@ use shardproof::output::{Outcome, Output};
 use shardproof_circuit::{Circuit, Relation};
 use shardproof_lab::faults::Faults;
 use shardproof_lab::rogue::{Behaviour, Control, Log, Pact, Swarm, Tactic, Troupe};
+use shardproof_lab::tape::Playback;
 
 /// Run a worker that misbehaves as told, and logs each lie that it signs.
 #[derive(clap::Args)]
@@ -28,7 +29,7 @@ pub struct Conduct {
     /// other-witness, zero-helper, fitted-helper, cancel-up, cancel-down, false-refusal, stale,
     /// two-answers, malformed, lie-then-silent, garbage, grab, spoiler, sleeper, wait:MS, far:MS,
     /// slow:FACTOR, just-late, staircase:INDEX/FLEET, understate, rejoin, anchor, mute, insist,
-    /// false-lot, stale-lot, sit-on-lots.
+    /// false-lot, stale-lot, sit-on-lots, taped-lie.
     #[arg(long, value_delimiter = ',', default_value = "honest")]
     behaviour: Vec<Behaviour>,
     /// A file that replaces --behaviour while it is not empty. It is read for each request.
@@ -54,6 +55,8 @@ pub struct Conduct {
     circuit: Option<PathBuf>,
     #[command(flatten)]
     faults: Faults,
+    #[command(flatten)]
+    playback: Playback,
 }
 
 impl Conduct {
@@ -69,7 +72,14 @@ impl Conduct {
             self.circuit.map(Circuit::open).transpose().context("cannot read --circuit")?;
         let relation = circuit.map_or_else(Relation::plain, |circuit| circuit.relation().clone());
         let control = Control { file: self.control, otherwise: self.behaviour };
-        Ok(Troupe { faults: self.faults, control, pact, log, relation })
+        Ok(Troupe {
+            faults: self.faults,
+            control,
+            pact,
+            log,
+            relation,
+            deck: self.playback.open()?,
+        })
     }
 }
 
@@ -81,5 +91,5 @@ pub fn run(args: Args, output: Output) -> Result<Outcome> {
         anyhow::bail!("a swarm needs at least one member");
     }
     let troupe = args.conduct.troupe()?;
-    worker::run_wrapped(args.worker, output, |core| troupe.cast(core))
+    worker::run_wrapped(args.worker, output, |core| troupe.cast(0, core))
 }

@@ -1,0 +1,74 @@
+//! The taped load at a small size, on real processes.
+
+use std::path::Path;
+use std::process::Command;
+
+use serde_json::Value;
+use shardproof_lab::scratch::Scratch;
+
+const SMALL: &str = "--kind random --gates 2^12 --witnesses 2 --chunk-size 2^9 --workers 12 --hive 4 \
+                     --tenants 3 --jobs 12 --batch-core-s 0.1 --slicing-ms 20 --deadline-s 120";
+
+fn taped(tapes: &Path, args: &str) -> Value {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_shardproof-lab"));
+    command.args(["taped", "--json", "--tapes"]).arg(tapes);
+    let output =
+        command.args(SMALL.split_whitespace()).args(args.split_whitespace()).output().unwrap();
+    let said = [&output.stdout, &output.stderr].map(|it| String::from_utf8_lossy(it)).concat();
+    assert!(output.status.success(), "{said}");
+    let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!((&report["verified"], &report["blame_exact"]), (&12.into(), &true.into()), "{said}");
+    report
+}
+
+/// In the jobs with this number a worker lies, and no hedge can overtake it.
+fn with_liars(tapes: &Path, batch: u64, lie: &str) -> Value {
+    let parts = tapes.join(lie);
+    let faults = format!(
+        "--worker-flags=--faults=sure-cheater@{batch} --worker-flags=--parts={}",
+        parts.display()
+    );
+    let alone = "--coordinators 1 --coordinator-flags=--no-hedging --skew 0.5 --in-flight 1";
+    let report = taped(
+        tapes,
+        &format!("--scenario churn --lifetime-s 1000000000 --hive 4 {alone} --lies {lie} {faults}"),
+    );
+    assert_eq!(report["convicted"], report["liars"]);
+    assert!(report["taped"]["spoiled"].as_u64().unwrap() > 0, "{report}");
+    report
+}
+
+#[test]
+fn a_taped_lie_costs_honest_workers_no_computing_and_any_other_is_answered_truly() {
+    let tapes = Scratch::new();
+    assert_eq!(with_liars(tapes.path(), 4, "taped-lie")["taped"]["missing_answers"], 0);
+    assert_ne!(with_liars(tapes.path(), 4, "lie:wires")["taped"]["missing_answers"], 0);
+}
+
+#[tokio::test]
+async fn tenants_share_a_tape_on_three_cells_and_every_figure_is_there() {
+    let mut tapes = Scratch::new();
+    tapes.await_room_for_stores().await;
+    let build = Path::new(env!("CARGO_BIN_EXE_shardproof")).with_file_name("");
+    let figures =
+        &taped(tapes.path(), &format!("--cells 3 --binaries {}", build.display()))["taped"];
+    assert_eq!(figures["missing_answers"], 0);
+    let counted = [
+        "/proofs_per_s",
+        "/latency_s/1",
+        "/costs/cpu_ms/coordinators",
+        "/costs/cpu_ms/etcd",
+        "/costs/cpu_ms/garage",
+        "/costs/core_ms/planning",
+        "/costs/bucket_requests/put",
+        "/costs/peak_mib/coordinators",
+        "/phases/shares/distance",
+        "/phases/rows/1/limit",
+    ];
+    for figure in counted {
+        assert!(
+            figures.pointer(figure).and_then(Value::as_f64) > Some(0.0),
+            "{figure} in {figures}"
+        );
+    }
+}
