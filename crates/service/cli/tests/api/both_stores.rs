@@ -9,6 +9,7 @@ use std::process::Command;
 use shardproof_client::Client;
 use shardproof_lab::cluster::{Cluster, ClusterConfig, Role};
 use shardproof_lab::damage::Lone;
+use shardproof_local::process::Launch;
 use shardproof_protocol::MARK_HEADER;
 use shardproof_store::{SeenMarks, StoreConfig};
 
@@ -380,4 +381,31 @@ async fn a_client_of_restored_stores_stops_the_former_ones_unless_it_was_a_rehea
         assert_eq!(batches(&former.cluster, mark).await.status(), status, "{name}");
     }
     says(&former.cluster.coordinators[0], "older than the bucket").await;
+}
+
+/// The restored stores lead in a later term, so the worker declines every session of the former ones.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn so_does_a_worker_that_stays_with_the_restored_stores() {
+    let former = Service::start(Shape { workers: 0, ..SMALL }).await;
+    let (folder, crashed) = (&former.folder, &former.cluster.coordinators[0]);
+    folder.run(0, "backup --dir cluster/coordinator-0 --out backup");
+    crashed.process.kill();
+    folder.run(0, "restore --dir new/coordinator-0 --from backup --replace");
+    let dir = folder.path("new");
+    std::os::unix::fs::symlink(folder.path("cluster/config"), dir.join("config")).unwrap();
+    let plan = ClusterConfig::new(Path::new(OURS), &dir, folder.path("srs"), Vec::new());
+    let restored = Cluster::start(plan).await.unwrap();
+    let _worker = Launch::new(OURS, folder.path("worker.log"))
+        .args(["worker", "--threads", "1"])
+        .flag("--dir", folder.path("worker"))
+        .flag("--ca", dir.join("config/ca.pem"))
+        .flag("--coordinators", format!("{},{}", crashed.gateway, restored.coordinators[0].gateway))
+        .start()
+        .unwrap();
+    eventually("the worker's mark", async || folder.path("worker/latest-mark").exists()).await;
+
+    crashed.process.restart().unwrap();
+    says(crashed, "older than the bucket").await;
+    assert!(log(crashed).contains(BEHIND));
+    Client::new(restored.tenant("alice").unwrap()).unwrap().skip(0).await.unwrap();
 }

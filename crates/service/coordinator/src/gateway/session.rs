@@ -10,7 +10,7 @@ use shardproof_circuit::Digest;
 use shardproof_protocol::api::ErrorCode;
 use shardproof_protocol::wire::{MAX_SEEN, SEEN_HEADER, pb};
 use shardproof_protocol::{Address, Admitted, NotAdmitted, Order, Report};
-use tokio::sync::mpsc;
+use tokio::{sync::mpsc, time::Instant};
 use tonic::{Status, Streaming};
 
 use super::{Counter, Shared, Term, Terms, delivery, toll::Toll};
@@ -25,6 +25,8 @@ const MAX_UNSENT_ORDERS: usize = 1 << 14;
 const OUTBOX: usize = 32;
 /// A worker that gets no orders is told of the latest mark this often.
 const TOKEN_PERIOD: Duration = Duration::from_secs(1);
+/// A worker that logged in longer ago may have seen later marks since, so a hearing still awaits it.
+const FRESH: Duration = Duration::from_secs(3);
 const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
 /// After answering a request, a worker cannot be pushed out of a full gateway for this long.
 const TENURE: Duration = Duration::from_secs(600);
@@ -70,15 +72,17 @@ pub(super) fn start(
     outbound
 }
 
-/// Shows a worker's token to each term of that cell here. After an outage the worker may serve
-/// another cell, and this one would then never learn that its stores were put back.
+/// Shows a worker's token to each term of that cell here. The worker may decline that term's session,
+/// or serve another cell, and the term would then never learn that its stores were put back.
 async fn show_mark(shared: Arc<Shared>, worker: Address, cell: usize, token: String) -> Option<()> {
-    let mut counters = shared.counters.subscribe();
+    let (mut counters, shown) = (shared.counters.subscribe(), Instant::now());
     let mut terms = counters.wait_for(|all| cell < all.len()).await.ok()?[cell].hearing.subscribe();
     loop {
         let term = terms.borrow_and_update().clone();
         if let Some(leader) = term {
-            drop(leader.hear(&token, Some(worker)).await);
+            let (token, worker) = (token.clone(), (shown.elapsed() < FRESH).then_some(worker));
+            // A worker that declines hangs up at once, which must not cut the alarm short.
+            drop(tokio::spawn(async move { leader.hear(&token, worker).await }).await);
         }
         terms.changed().await.ok()?;
     }

@@ -34,7 +34,7 @@ pub const VOUCHER_PREFIX: &str = "voucher:";
 /// Names the cell of a call for notes that follows no session.
 pub const CELL_HEADER: &str = "shardproof-cell";
 
-/// With several cells, a session's call has one for each that the worker has served, as `CELL:TOKEN`.
+/// A session's call has one for each cell that the worker has served, as `CELL:TOKEN`.
 pub const SEEN_HEADER: &str = "shardproof-seen-mark";
 /// The most of those in one call.
 pub const MAX_SEEN: usize = 8;

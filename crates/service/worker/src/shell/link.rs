@@ -100,13 +100,13 @@ impl Session {
 /// The latest mark of each cell, in their order.
 pub(super) type Marks = Arc<[Arc<LatestMark>]>;
 
-/// What a worker shows each coordinator, whichever cell it will serve. With one cell, its hello does.
+/// What a worker shows each coordinator as it logs in. A session that it declines gets no hello, and
+/// that is just what it does with the offer of stores that a restore has replaced.
 fn seen(marks: &Marks) -> Vec<String> {
     let tokens = marks.iter().map(|mark| mark.token()).enumerate();
     let mut all = Vec::from_iter(tokens.filter(|(_, token)| !token.is_empty()));
     all.shuffle(&mut rand::rng());
-    let most = if all.iter().any(|(cell, _)| *cell > 0) { MAX_SEEN } else { 0 };
-    all.into_iter().take(most).map(|(cell, token)| format!("{cell}:{token}")).collect()
+    all.into_iter().take(MAX_SEEN).map(|(cell, token)| format!("{cell}:{token}")).collect()
 }
 
 /// Offers each session that one coordinator grants, for ever. `refused` is told when it will not have
