@@ -15,6 +15,6 @@ Our first version priced a run by its receipt's number, which has gone to anothe
 
 **Cost.** About 110 bytes in each payslip. `stake collect` reads the worker's record.
 
-**What is left.** Payslips of earlier versions, and those of a history that left no receipt, still take a claim. A run can get the neighbouring price, if the price changed between its payslip and the reading of its receipt.
+**What is left.** Payslips of earlier versions, and those of a history that left no receipt, still take a claim. A run could also get the neighbouring price, until [prices followed from its own time](../price-by-time.md).
 
 **Tests.** `pay_whose_receipt_the_books_have_lost_too_does_not_come_out_of_later_pay` and `a_payslip_counts_once_and_only_if_it_is_this_services_from_before_a_rebuild`.

@@ -1,4 +1,4 @@
-# After a restore, rebuilt books can pay new work at an old price
+# After a restore, rebuilt books paid new work at an old price
 
 **Found by.** An independent test of the connectors.
 
@@ -6,16 +6,13 @@
 
 **Cause.** A post records prices by the receipts' numbers, and a restore uses numbers again.
 
-**Why no rule can fix it with today's records.** Take another past. The restore came first, and those three new receipts were rightly paid at 10. The price was then cut, a fourth was paid at 5, and a second restore lost that one.
+**Why no rule could fix it with those records.** Take another past. The restore came first, and those three new receipts were rightly paid at 10. The price was then cut, a fourth was paid at 5, and a second restore lost that one.
 Both pasts can leave the same books, the same feed, and the same sums and prices in the last post. A receipt has no time, and a post names no history. So a rule that prices one past rightly misprices the other.
 Workers' payslips have times, but they come only when an owner chooses, and posted pay cannot be taken back.
 
-| option | result |
-|---|---|
-| Give the latest price to receipts of a history that the books lack | Not built. Lost books lack every history, so each rebuild would lose the earlier prices. |
-| Name the history in a post's rows of prices | It would tell the two pasts apart. Not built, since it changes what a post stores. |
+**Fix.** A receipt states when its run began, and [a price follows from that time](../price-by-time.md).
+A lost receipt could also come back from its payslip at the neighbouring price, since the payslip's time was that of its signing. Payslips now have the run's time too.
 
-**Still open.** It takes a change of price after the service's backup, old or lost books, and new receipts before the market starts. [The manual](../../docs/staking.md) says to start the market first, which gives exact pay.
-The tester also saw a lost receipt come back from its payslip at the former price, if it was issued within 3 s of the last receipt at that price. A payslip's time is that inexact.
+**What is left.** A receipt of a run that 507f417b or an earlier version began has no time, and is still priced by its number.
 
-**Tests.** `rebuilt_books_give_no_new_receipt_the_price_of_a_lost_one_with_its_number` is expected to fail.
+**Tests.** `after_a_restore_new_work_has_the_new_price_and_lost_work_its_own` on real processes, `rebuilt_books_give_no_new_receipt_the_price_of_a_lost_one_with_its_number`, and `a_lost_receipt_has_the_price_of_its_time_and_not_of_its_number_or_its_payslip`.

@@ -610,6 +610,12 @@ export interface components {
              */
             batch: number;
             /**
+             * Format: int64
+             * @description When the run began, in milliseconds since 1970, which sets its price. Every receipt of one
+             *     run has the same. It is left out if an earlier version began the run.
+             */
+            began?: number | null;
+            /**
              * Format: int32
              * @description The cell that drew it up. Each has its own feed. It is left out for cell 0.
              */

@@ -1231,6 +1231,11 @@ class Receipt(TypedDict):
     """
     The number of that job.
     """
+    began: NotRequired[int | None]
+    """
+    When the run began, in milliseconds since 1970, which sets its price. Every receipt of one
+    run has the same. It is left out if an earlier version began the run.
+    """
     cell: NotRequired[int]
     """
     The cell that drew it up. Each has its own feed. It is left out for cell 0.

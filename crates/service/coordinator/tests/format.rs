@@ -95,6 +95,7 @@ fn a_receipt_is_stored_as_it_was_before_it_had_costs_and_then_those() {
         tenant: "north".into(),
         batch: 5,
         run: Id([3; 16]),
+        began: None,
         proved: true,
         chunk_rows: 4096,
         steps: vec!["wires".into(), "helper".into()],
@@ -105,9 +106,16 @@ fn a_receipt_is_stored_as_it_was_before_it_had_costs_and_then_those() {
     let read = |bytes: &[u8]| SignedReceipt::from(decode::<ReceiptRecord>(bytes).unwrap());
     let earlier = include_bytes!("receipt-86b3402.bin");
     assert_eq!(read(earlier), sign(without.clone()));
-    assert_eq!(encode(&ReceiptRecord::from(read(earlier))), [&earlier[..], &[0]].concat());
+    assert_eq!(encode(&ReceiptRecord::from(read(earlier))), [&earlier[..], &[0; 3]].concat());
 
-    let with = sign(Receipt { costs: vec![9, 8], ..without });
+    let with = sign(Receipt { costs: vec![9, 8], ..without.clone() });
     let bytes = encode(&ReceiptRecord::from(with.clone()));
-    assert!(bytes.ends_with(&[2, 9, 8]) && read(&bytes) == with);
+    // Format 9 ended there, or with a cell other than 0.
+    let of_format_9 = bytes.strip_suffix(&[0, 0]).unwrap();
+    assert!(of_format_9.ends_with(&[2, 9, 8]) && read(of_format_9) == with);
+    assert_eq!(read(&[of_format_9, &[3]].concat()).receipt, Receipt { cell: 3, ..with.receipt });
+
+    let timed = sign(Receipt { began: Some(6), ..without });
+    let bytes = encode(&ReceiptRecord::from(timed.clone()));
+    assert!(bytes.ends_with(&[0, 0, 1, 6]) && read(&bytes) == timed);
 }

@@ -45,5 +45,9 @@ pub fn parse_units(text: &str, decimals: usize) -> Option<U256> {
 }
 
 fn unix_seconds() -> u64 {
-    std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
+    unix_millis() / 1000
+}
+
+fn unix_millis() -> u64 {
+    std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
 }

@@ -23,12 +23,30 @@ pub struct Note {
     pub terms: Option<Terms>,
 }
 
+impl Note {
+    /// What `receipt` says of this worker, written `at` that time.
+    pub fn payslip(receipt: &Receipt, worker: Address, at: u64) -> Self {
+        let job =
+            JobName { tenant: receipt.tenant.clone(), batch: receipt.batch, run: receipt.run };
+        let first_receipt = receipt.began.unwrap_or(0);
+        let terms = Some(Terms { first_receipt, ..Terms::of_history(receipt.history, at) });
+        Self { worker, job, says: Says::Payslip(Payslip::of(receipt, worker)), terms }
+    }
+
+    /// Of a payslip: its receipt's [`began`](Receipt::began).
+    pub fn began(&self) -> Option<u64> {
+        let Self { says: Says::Payslip(_), terms: Some(terms), .. } = self else { return None };
+        Some(terms.first_receipt).filter(|&began| began > 0)
+    }
+}
+
 /// What a claim for accepted answers needs, if their run never gets a receipt.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Terms {
     /// When the answers were accepted, and by which deployment.
     pub stamp: Stamp,
     /// The length of the feed when the run began. Its receipt has no lower number, even after a restore.
+    /// A payslip has [when the run began](Note::began) here.
     pub first_receipt: u64,
     /// The [cost](Receipt::cost) of each barrier.
     pub costs: Vec<u64>,

@@ -4,7 +4,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 use shardproof_circuit::Digest;
 use shardproof_protocol::{
     Address, Id, Signature, SignedReceipt,
-    api::{Receipt, WorkerReceipt, is_first_cell},
+    api::{Receipt, WorkerReceipt},
 };
 
 /// The fields of a [`SignedReceipt`]. The first receipts in this format ended at the signature, and
@@ -26,8 +26,10 @@ pub struct ReceiptRecord {
     signature: Signature,
     #[serde(deserialize_with = "none_at_the_end")]
     costs: Vec<u64>,
-    #[serde(deserialize_with = "none_at_the_end", skip_serializing_if = "is_first_cell")]
+    #[serde(deserialize_with = "none_at_the_end")]
     cell: u32,
+    #[serde(deserialize_with = "none_at_the_end")]
+    began: Option<u64>,
 }
 
 /// Reads a last field that earlier versions did not write.
@@ -40,16 +42,16 @@ pub(super) fn none_at_the_end<'de, D: Deserializer<'de>, T: Deserialize<'de> + D
 impl From<SignedReceipt> for ReceiptRecord {
     #[rustfmt::skip]
     fn from(SignedReceipt { receipt, digest, signer, signature }: SignedReceipt) -> Self {
-        let Receipt { cell, number, previous, history, tenant, batch, run, proved, chunk_rows, steps, costs, workers } = receipt;
-        Self { number, previous, history, tenant, batch, run, proved, chunk_rows, steps, workers, digest, signer, signature, costs, cell }
+        let Receipt { cell, number, previous, history, tenant, batch, run, began, proved, chunk_rows, steps, costs, workers } = receipt;
+        Self { number, previous, history, tenant, batch, run, proved, chunk_rows, steps, workers, digest, signer, signature, costs, cell, began }
     }
 }
 
 impl From<ReceiptRecord> for SignedReceipt {
     #[rustfmt::skip]
     fn from(record: ReceiptRecord) -> Self {
-        let ReceiptRecord { number, previous, history, tenant, batch, run, proved, chunk_rows, steps, workers, digest, signer, signature, costs, cell } = record;
-        let receipt = Receipt { cell, number, previous, history, tenant, batch, run, proved, chunk_rows, steps, costs, workers };
+        let ReceiptRecord { number, previous, history, tenant, batch, run, proved, chunk_rows, steps, workers, digest, signer, signature, costs, cell, began } = record;
+        let receipt = Receipt { cell, number, previous, history, tenant, batch, run, began, proved, chunk_rows, steps, costs, workers };
         Self { receipt, digest, signer, signature }
     }
 }

@@ -29,7 +29,7 @@ pub struct Args {
     /// The address of the coordinators' --receipt-key. If the key has changed, give each.
     #[arg(long = "signer", value_name = "ADDRESS", required = true, value_delimiter = ',')]
     signers: Vec<Address>,
-    /// The pay for a second of one core. A new price holds for the receipts that are read from then on.
+    /// The pay for a second of one core. A new price holds for the runs that begin from this start on.
     #[arg(long, value_name = "GWEI", value_parser = wei_a_microsecond)]
     price_gwei: u128,
     /// Folder for its books.

@@ -68,8 +68,9 @@ async fn pay_is_exact_through_a_reorganization_lost_books_and_a_restore() {
     fs::remove_dir_all(dir.path().join("market")).unwrap();
     stage.prove(1).await.unwrap();
     stage.market.restart_once_with(|launch| launch.flag("--price-gwei", "6")).unwrap();
-    await_log(&stage.market, "--price-gwei 5").await;
+    crate::prices::await_price(&stage, 6).await;
     stage.market.restart().unwrap();
+    crate::prices::await_price(&stage, 5).await;
     let second = tally().await;
     assert!(second > first);
     settle(&stage, &member, second).await;

@@ -9,6 +9,7 @@ mod node;
 mod owners;
 mod pay;
 mod posts;
+mod prices;
 mod restores;
 
 use std::path::{Path, PathBuf};

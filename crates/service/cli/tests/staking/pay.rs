@@ -58,8 +58,16 @@ async fn rebuilt_books_keep_the_price_that_each_receipt_was_paid_at() {
         if loses_books {
             fs::remove_dir_all(dir.path().join("market")).unwrap();
         }
+        // A new price must be there first. Books that are lost come back only after the work.
+        let start = || restart_market(&stage, &format!("--price-gwei {price} --rpc-url {node}"));
+        if !loses_books {
+            start();
+            if !owed.is_zero() {
+                crate::prices::await_price(&stage, price).await;
+            }
+        }
         stage.prove(cell).await.unwrap();
-        restart_market(&stage, &format!("--price-gwei {price} --rpc-url {node}"));
+        start();
         let before = std::mem::replace(&mut at_five, stage.tally().await.unwrap()[&member.address]);
         let due = (at_five - before) * U256::from(price / 5);
         owed += due;

@@ -29,9 +29,8 @@ async fn an_owner_collects_though_the_market_is_gone() {
     assert_eq!(said, json!({ "collected": earned.to_string() }));
 }
 
-#[tokio::test]
-async fn a_contract_of_the_first_version_still_slashes_pays_and_rebuilds_books() {
-    let (dir, old) = (Scratch::new(), Scratch::new());
+/// `old` is for the contract's sources.
+pub async fn of_the_first_version(dir: &Scratch, old: &Scratch) -> Stage {
     let mut untar = Command::new("tar");
     untar.arg("-xf").arg(repository().join("tests/stored/market-1.tar.gz")).current_dir(old.path());
     assert!(untar.status().unwrap().success());
@@ -39,6 +38,13 @@ async fn a_contract_of_the_first_version_still_slashes_pays_and_rebuilds_books()
     let binary = Path::new(env!("CARGO_BIN_EXE_shardproof"));
     let stage = Stage::set(binary, dir.path(), old.path(), &[]).await.unwrap();
     assert!(stage.contract.terms().await.unwrap().is_first_version);
+    stage
+}
+
+#[tokio::test]
+async fn a_contract_of_the_first_version_still_slashes_pays_and_rebuilds_books() {
+    let (dir, old) = (Scratch::new(), Scratch::new());
+    let stage = of_the_first_version(&dir, &old).await;
     let liar = stage.enrol("liar").await.unwrap();
     let _liar = let_lie(&stage, &dir, &liar).await;
     stage.await_slashing(&liar).await.unwrap();

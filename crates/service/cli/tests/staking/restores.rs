@@ -17,7 +17,7 @@ use shardproof_worker::RECORD_FILE;
 use crate::faults::maintain;
 use crate::pay::without_judges;
 
-async fn await_notes(member: &Member, kind: &str, count: usize) {
+pub async fn await_notes(member: &Member, kind: &str, count: usize) {
     let record = || fs::read_to_string(member.dir.join(RECORD_FILE));
     until(kind, async || Ok(record()?.matches(kind).count() >= count)).await.unwrap();
 }

@@ -15,6 +15,7 @@ use crate::{
     records::{ReceiptRecord, Stored},
     setback::Setback,
     storing::{StoredJournal, StoredValue},
+    time::MILLISECOND,
 };
 
 type Lines = BTreeMap<Address, Vec<ReceiptLine>>;
@@ -71,6 +72,7 @@ pub(super) async fn draft(task: &Account, shop: &Workshop) -> Result<Done, Setba
         tenant: record.tenant.clone(),
         batch: record.batch,
         run: task.run,
+        began: (record.began > 0).then_some(record.began / MILLISECOND),
         proved: record.is_proved(),
         chunk_rows: (record.outline.stacking.group_size() as u64) << record.outline.log_chunk,
         steps,

@@ -131,6 +131,7 @@ async fn lots_have_the_same_run_if_a_restore_brings_back_their_tab() {
     service.sessions.clear();
     let again = receipt(&mut service).await;
     assert_eq!((again.run, again.proved), (paid.run, false));
+    assert!(paid.began.is_some() && again.began == paid.began, "one run has one price");
 }
 
 #[tokio::test]

@@ -3,6 +3,7 @@
 
 mod entries;
 mod old_prices;
+mod pricing;
 mod recovery;
 #[cfg(test)]
 mod tests;
@@ -26,10 +27,11 @@ use shardproof_protocol::api::{NumberedReceipt, ReceiptCursor};
 use shardproof_protocol::{Address, Id, Settled, Tally};
 
 use super::locked;
-use super::prices::{FORGOTTEN, Prices};
+use super::prices::Prices;
 use crate::sheet::{Earned, Sheet};
-use entries::{ENTRIES, Entries, Entry};
-use recovery::{HISTORIES, Rebuild};
+use entries::{ENTRIES, Entries};
+use pricing::{IN_FORCE, LISTS, in_force};
+use recovery::HISTORIES;
 
 /// The contract that the books are for.
 const NAME: Table<(), &str> = Table::new("name");
@@ -38,15 +40,13 @@ const FILES: Table<(), u64> = Table::new("files");
 const RUNS: Table<[u8; 16], ()> = Table::new("runs");
 /// The digest of each receipt, by cell and number, in the history that was last read.
 const PLACES: Table<(u32, u64), [u8; 32]> = Table::new("places");
-/// The price of each of those.
-const PRICES: Table<(u32, u64), u128> = Table::new("prices");
-/// Those that were read since the books last made a post.
-const UNPOSTED: Table<(u32, u64), ()> = Table::new("unposted");
-/// The books have all that any post had, up to this time.
-const AGREED_AT: Table<(), u64> = Table::new("agreed at");
+/// The price of each of those that an earlier version has posted from these books.
+const POSTED_PRICES: Table<(u32, u64), u128> = Table::new("prices");
 const EARNED: Table<[u8; 20], [u8; 32]> = Table::new("earned");
 /// As JSON, by their roots.
 const SHEETS: Table<[u8; 32], &[u8]> = Table::new("sheets");
+/// Of those that have one.
+const SEALS: Table<[u8; 32], [u8; 32]> = Table::new("seals");
 
 pub(super) struct Books {
     /// It is missing while it cannot be opened again.
@@ -84,8 +84,8 @@ impl Books {
         ensure!(known == contract, "it has the books of {known}: give this contract a new --dir");
         change.open_table(RUNS)?;
         change.open_table(PLACES)?;
-        change.open_table(PRICES)?;
-        change.open_table(AGREED_AT)?;
+        change.open_table(LISTS)?;
+        change.open_table(SEALS)?;
         change.open_table(EARNED)?;
         change.open_table(SHEETS)?;
         change.open_table(ENTRIES)?;
@@ -154,14 +154,14 @@ impl Books {
         (cell, from): (u32, ReceiptCursor),
         page: &[NumberedReceipt],
         tally: Tally,
-        price: u128,
     ) -> Result<()> {
         let mut tally = tally.starting(Some(from.from), from.after);
         let change = self.change()?;
         {
             let (mut runs, mut places) = (change.open_table(RUNS)?, change.open_table(PLACES)?);
-            let (mut prices, mut entries) = (change.open_table(PRICES)?, Entries::open(&change)?);
-            let mut news = Vec::new();
+            let (mut posted, mut entries) =
+                (change.open_table(POSTED_PRICES)?, Entries::open(&change)?);
+            let (prices, mut news) = (in_force(&change.open_table(IN_FORCE)?)?, Vec::new());
             for entry in page {
                 let invalid = || format!("receipt {} of cell {cell} is invalid", entry.number);
                 ensure!(entry.cell() == cell, "{}: it is another cell's", invalid());
@@ -170,19 +170,20 @@ impl Books {
                     tally.add_paid(entry).with_context(invalid)?;
                 } else {
                     tally.add(entry).with_context(invalid)?;
-                    let counted = entries.get(run)?.counting(entry, price);
+                    let price = match entry.receipt.receipt.began {
+                        Some(began) => prices.at(began),
+                        None => prices.of_number(cell, entry.number),
+                    };
+                    let counted = entries.get(run)?.counting(entry, price.unwrap_or(prices.latest));
                     entries.put(run, &counted)?;
                 }
                 change.open_table(HISTORIES)?.insert(entry.receipt.receipt.history.0, ())?;
                 let place = (cell, entry.number);
-                // The search for a fork steps back past it, and what is read again keeps its price.
+                // The search for a fork steps back past it, so some are read again.
                 if places.get(place)?.is_none_or(|it| it.value() != entry.receipt.digest.0) {
                     places.retain_in(place..=(cell, u64::MAX), |_, _| false)?;
-                    prices.retain_in(place..=(cell, u64::MAX), |_, _| false)?;
+                    posted.retain_in(place..=(cell, u64::MAX), |_, _| false)?;
                     places.insert(place, entry.receipt.digest.0)?;
-                    let first = Some(entries.get(run)?).filter(|it| !it.costs.is_empty());
-                    prices.insert(place, first.map_or(price, |it| it.price))?;
-                    change.open_table(UNPOSTED)?.insert(place, ())?;
                     news.push(entry);
                 }
             }
@@ -204,74 +205,6 @@ impl Books {
         self.receipts.join(format!("{number:09}.json"))
     }
 
-    /// Those of all receipts so far.
-    pub(super) fn prices(&self, latest: u128) -> Result<Prices> {
-        let mut all = Vec::new();
-        for row in self.read()?.open_table(PRICES)?.iter()? {
-            let (place, price) = row?;
-            all.push((place.value().0, place.value().1, price.value()));
-        }
-        Ok(Prices::of(all, latest))
-    }
-
-    /// Whether they may lack something of a post that was made at this time.
-    pub(super) fn are_before(&self, time: u64) -> Result<bool> {
-        Ok(self.read()?.open_table(AGREED_AT)?.get(())?.is_none_or(|it| it.value() < time))
-    }
-
-    /// The price of each receipt so far is final, and no post up to this time has news.
-    pub(super) fn agree(&self, time: u64) -> Result<()> {
-        let change = self.change()?;
-        change.delete_table(UNPOSTED)?;
-        self.commit_as_of(time, change)
-    }
-
-    /// No post up to this time has news. A node that is behind may yet show a later one, with other prices.
-    pub(super) fn catch_up(&self, time: u64) -> Result<()> {
-        self.commit_as_of(time, self.change()?)
-    }
-
-    fn commit_as_of(&self, time: u64, change: WriteTransaction) -> Result<()> {
-        if self.are_before(time)? {
-            change.open_table(AGREED_AT)?.insert((), time)?;
-        }
-        Ok(change.commit()?)
-    }
-
-    /// For books that lack a post, and have read each feed to its end. Gives each receipt that no
-    /// post of their own has had the price that it had in that one.
-    pub(super) fn rebuild(&self, posted: &Prices) -> Result<()> {
-        let change = self.change()?;
-        Rebuild { at: crate::unix_seconds(), prices: posted.clone() }.record(&change)?;
-        {
-            let (places, mut prices) = (change.open_table(PLACES)?, change.open_table(PRICES)?);
-            let unposted = change.open_table(UNPOSTED)?;
-            for row in unposted.iter()? {
-                let place @ (cell, number) = row?.0.value();
-                if places.get(place)?.is_some() {
-                    let price = posted.at(cell, number);
-                    ensure!(
-                        price != FORGOTTEN,
-                        "the last post lacks the price of receipt {number} of cell {cell}: put back a later backup of --dir"
-                    );
-                    prices.insert(place, price)?;
-                }
-            }
-            let mut entries = Entries::open(&change)?;
-            for run in entries.runs()? {
-                let entry = entries.get(run)?;
-                let Some((cell, number, digest)) = entry.receipt else { continue };
-                let price = posted.at(cell, number);
-                // The number of an abandoned receipt has gone to another.
-                let stands = places.get((cell, number))?.is_some_and(|it| it.value() == digest.0);
-                if stands && unposted.get((cell, number))?.is_some() {
-                    entries.put(run, &Entry { price, ..entry })?;
-                }
-            }
-        }
-        Ok(change.commit()?)
-    }
-
     pub(super) fn earned(&self) -> Result<Earned> {
         let mut all = Earned::new();
         for entry in self.read()?.open_table(EARNED)?.iter()? {
@@ -290,15 +223,22 @@ impl Books {
         if root.is_zero() {
             return Ok(Some(Sheet::default()));
         }
-        let sheets = self.read()?.open_table(SHEETS)?;
-        let sheet = sheets.get(root.0)?;
-        Ok(sheet.map(|json| serde_json::from_slice(json.value())).transpose()?.map(Sheet::new))
+        let books = self.read()?;
+        let seal = books.open_table(SEALS)?.get(root.0)?.map(|it| it.value().into());
+        let sheets = books.open_table(SHEETS)?;
+        let earned = sheets.get(root.0)?;
+        let earned = earned.map(|json| serde_json::from_slice(json.value())).transpose()?;
+        Ok(earned.map(|earned| Sheet::new(earned, seal)))
     }
 
     /// A sheet is kept before it is posted, and for good, since a reorganization may bring back any root.
-    pub(super) fn keep(&self, sheet: &Sheet) -> Result<()> {
-        let change = self.change()?;
-        change.open_table(SHEETS)?.insert(sheet.root().0, &*serde_json::to_vec(&sheet.earned)?)?;
+    pub(super) fn keep(&self, sheet: &Sheet, prices: &Prices) -> Result<()> {
+        let (change, root) = (self.change()?, sheet.root().0);
+        change.open_table(SHEETS)?.insert(root, &*serde_json::to_vec(&sheet.earned)?)?;
+        change.open_table(LISTS)?.insert(root, &*serde_json::to_vec(prices)?)?;
+        if let Some(seal) = sheet.seal {
+            change.open_table(SEALS)?.insert(root, seal.0)?;
+        }
         Ok(change.commit()?)
     }
 }

@@ -71,7 +71,7 @@ async fn payslip(
     {
         return Ok(Json(None));
     }
-    if market.must_rebuild(&market.view()).map_err(unavailable)? {
+    if market.books.prices_after(market.view().payroll.root).map_err(unavailable)?.is_none() {
         return Err(unavailable(BEHIND));
     }
     let is_news = market.books.recover(&signed.note).map_err(unavailable)?;

@@ -41,7 +41,7 @@ pub struct Config {
     pub service: Client,
     /// The keys that sign its receipts. There is at least one.
     pub signers: Vec<Address>,
-    /// In wei, for a microsecond of one core.
+    /// In wei, for a microsecond of one core. If it is new, it is that of the runs that begin from the start on.
     pub price: u128,
     /// Runs that were paid for in another way.
     pub paid: BTreeSet<Id>,
@@ -74,6 +74,8 @@ struct Market {
     config: Config,
     terms: Terms,
     books: Books,
+    /// In Unix milliseconds.
+    started_at: u64,
     view: Mutex<Option<Arc<View>>>,
     /// For each cell, whether its feed has been read to its end since the start.
     cells: Mutex<Vec<bool>>,
@@ -84,6 +86,7 @@ struct Market {
 
 /// Serves judges and workers' owners on `listener`. Fails only at the start.
 pub async fn run(config: Config, listener: TcpListener) -> Result<Infallible> {
+    let started_at = crate::unix_millis();
     let (terms, period) = (config.contract.await_terms().await, config.period);
     let (account, payer) = (config.wallet.account(), terms.payer);
     ensure!(account == payer, "this contract's payer is {payer}, and not {account}");
@@ -91,16 +94,20 @@ pub async fn run(config: Config, listener: TcpListener) -> Result<Infallible> {
         .with_context(|| format!("cannot use {}", config.dir.display()))?;
     let exchange = Exchange::new(Address(config.contract.address.into()), terms.judges.clone());
     let (view, cells, first_seen) = Default::default();
-    let market = Arc::new(Market { config, terms, books, view, cells, first_seen, exchange });
+    let market =
+        Arc::new(Market { config, terms, books, started_at, view, cells, first_seen, exchange });
     while let Err(error) = market.watch().await {
         tracing::warn!("trying again: {error:#}");
         tokio::time::sleep(period).await;
     }
-    market.check_price()?;
-    let (Config { paid, settled, price, .. }, posted) =
-        (&market.config, market.view().payroll.price);
-    market.books.upgrade(if posted == 0 { *price } else { posted }, paid, settled)?;
+    let (Config { paid, settled, price, .. }, view) = (&market.config, market.view());
+    let last_price = if view.payroll.price == 0 { *price } else { view.payroll.price };
+    market.books.upgrade((last_price, *price), paid, settled)?;
     market.books.set_off(paid, settled)?;
+    if let Some(prices) = market.books.prices_after(view.payroll.root)? {
+        market.put_price_in_force(&view, prices)?;
+    }
+    drop(view);
     tracing::info!(tickets = %market.config.key.address(), %payer, "market started");
     let server = tokio::spawn(axum::serve(listener, http::routes(market.clone())).into_future());
     let (mut doorman, mut rest) = (Doorman::new(&market), None);

@@ -14,18 +14,6 @@ use crate::sheet::Sheet;
 use crate::unix_seconds;
 
 impl Market {
-    /// Books that are older than the contract's root cannot tell which receipts were read at its price.
-    pub(super) fn check_price(&self) -> Result<()> {
-        let (view, ours) = (self.view(), self.config.price);
-        ensure!(
-            view.sheet.is_some() || view.payroll.price == ours,
-            "the books in --dir lack the contract's latest pay. Put them back, or have them rebuilt \
-             from the receipts by starting with the contract's price: --price-gwei {}",
-            view.payroll.price as f64 / 1e3
-        );
-        Ok(())
-    }
-
     /// Each cell is read apart, so one that is away holds up only its own receipts.
     pub(super) async fn read_receipts(&self) -> Infallible {
         let (service, period) = (&self.config.service, self.config.period);
@@ -44,7 +32,7 @@ impl Market {
         if cell > 0 && cell as usize >= locked(&self.cells).len() {
             return Ok(());
         }
-        let Config { service, signers, price, .. } = &self.config;
+        let Config { service, signers, .. } = &self.config;
         let (feed, mut from, mut step) =
             (service.in_cell(cell), self.books.place(cell, u64::MAX)?, 1);
         loop {
@@ -62,8 +50,7 @@ impl Market {
                     tracing::warn!(cell, "the receipts forked; reading on from {}", from.from);
                 }
                 let tally = Tally::new(signers[0]).also_signed_by(&signers[1..]);
-                self.books.note_price(unix_seconds(), *price)?;
-                self.books.count((cell, from), &page, tally, *price)?;
+                self.books.count((cell, from), &page, tally)?;
                 step = 1;
             }
             from = last.cursor();
@@ -74,43 +61,64 @@ impl Market {
 
     /// All that a post says follows from the view's block, and it takes that block's nonce. So none is
     /// funded twice, though the node is behind or an earlier post was under way. The keys from `rest` on did
-    /// not fit in the last post, and only they are due at once.
+    /// not fit in the last post, and only they are due at once, like a new price.
     pub(super) async fn pay(&self, rest: &mut Option<Address>) -> Result<()> {
         let (Config { contract, price, pay_every, .. }, view) = (&self.config, self.view());
         let last = &view.payroll;
-        if self.must_rebuild(&view)? {
-            self.rebuild(&view).await?;
-        }
+        let prices = match self.books.prices_after(last.root)? {
+            Some(prices) => prices,
+            None => self.rebuild(&view).await?,
+        };
+        let prices = self.put_price_in_force(&view, prices)?;
         let mut earned = self.books.earned()?;
         // Only a key that was staked has an owner to pay.
         earned.retain(|worker, _| view.workers.contains_key(worker));
-        let sheet = Sheet::new(earned);
-        let root = sheet.root();
-        if root == last.root {
-            return if view.sheet.is_some() { Ok(()) } else { self.books.keep(&sheet) };
+        let sheet = Sheet::new(earned, prices.seal());
+        if view.sheet.is_none() {
+            // The roots of earlier versions have no seal.
+            for own in [&sheet, &Sheet::new(sheet.earned.clone(), None)] {
+                if own.root() == last.root {
+                    self.books.keep(own, &prices)?;
+                }
+            }
         }
         let due = last.postedAt.saturating_add(pay_every.as_secs());
-        if root.is_zero() || view.block.time.max(unix_seconds()) < due && rest.is_none() {
+        let is_due = view.block.time.max(unix_seconds()) >= due || rest.is_some();
+        let root = sheet.root();
+        if root.is_zero() || last.price == *price && (root == last.root || !is_due) {
             return Ok(());
         }
-        let postscript = self.books.prices(*price)?.postscript();
         // The view may be from before this market's last post.
         if contract.payroll(contract.latest().await?).await?.root != last.root {
             return Ok(());
         }
         match self.terms.is_first_version {
-            true => self.post_root(&view, sheet, &postscript).await?,
-            false => *rest = self.post_sums(&view, sheet.earned, *rest, &postscript).await?,
+            true => self.post_root(&view, sheet, &prices).await?,
+            false => *rest = self.post_sums(&view, sheet.earned, *rest, &prices).await?,
         }
-        self.books.agree(last.postedAt)
+        Ok(())
     }
 
-    pub(super) fn must_rebuild(&self, view: &View) -> Result<bool> {
-        Ok(view.sheet.is_none() && self.books.are_before(view.payroll.postedAt)?)
+    /// Has the books count by the `prices` of the view's post, and by this market's own from its start.
+    pub(super) fn put_price_in_force(&self, view: &View, mut prices: Prices) -> Result<Prices> {
+        let (price, last) = (self.config.price, &view.payroll);
+        let mut changed_at = None;
+        if prices.latest != price {
+            // However slow this machine's clock is, a run that was posted keeps its price.
+            let posted = self.books.last_began()?.map_or(0, |it| it.saturating_add(1));
+            let from = posted.min(last.postedAt.saturating_mul(1000)).max(self.started_at);
+            changed_at = Some(prices.change(from, price));
+        }
+        self.books.count_by(last.root, &prices)?;
+        if let Some(from_unix_ms) = changed_at {
+            let gwei = price as f64 / 1e3;
+            tracing::info!(from_unix_ms, "runs that begin from now on are paid {gwei} gwei");
+        }
+        Ok(prices)
     }
 
     /// Brings books that lack the contract's last post up to it.
-    async fn rebuild(&self, view: &View) -> Result<()> {
+    async fn rebuild(&self, view: &View) -> Result<Prices> {
         let cells = locked(&self.cells).clone();
         let is_read = !cells.is_empty() && !cells.contains(&false);
         ensure!(is_read, "the books are being rebuilt, which takes the receipts of every cell");
@@ -120,7 +128,6 @@ impl Market {
         let (_, prices) = posts.rfind(|(root, _)| *root == last.root).context(
             "the node lacks the transaction of the last post, which has its prices: use another --rpc-url",
         )?;
-        self.books.rebuild(&prices)?;
-        self.books.catch_up(last.postedAt)
+        self.books.adopt(last.root, prices)
     }
 }

@@ -7,7 +7,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use shardproof_protocol::Address;
 use shardproof_relay::Address as Account;
 
-use super::{Config, Market, View};
+use super::{Config, Market, View, prices::Prices};
 use crate::contract::first_calls;
 use crate::sheet::{Earned, Sheet};
 use crate::{calls, ether};
@@ -24,7 +24,7 @@ impl Market {
         view: &View,
         mut earned: Earned,
         from: Option<Address>,
-        postscript: &[u8],
+        prices: &Prices,
     ) -> Result<Option<Address>> {
         let last = |worker| view.sheet.as_ref().and_then(|sheet| sheet.earned.get(worker));
         let changed = earned.iter().filter(|&(worker, sum)| last(worker) != Some(sum));
@@ -36,19 +36,14 @@ impl Market {
         earned.extend(before.drain(before.len().min(KEYS_IN_A_POST)..));
         let rise: U256 = before.iter().map(|(worker, sum)| earned[worker] - sum).sum();
         let (keys, sums) = before.iter().map(|(it, _)| (Account::from(it.0), earned[it])).unzip();
-        let sheet = Sheet::new(earned);
-        let call = calls::postCall { root: sheet.root(), price: self.config.price, keys, sums };
-        self.post(view, &sheet, (call, postscript), view.payroll.allEarned + rise).await?;
+        let sheet = Sheet::new(earned, prices.seal());
+        let call = calls::postCall { root: sheet.root(), price: prices.latest, keys, sums };
+        self.post(view, &sheet, (call, prices), view.payroll.allEarned + rise).await?;
         Ok(rest)
     }
 
     /// For the contract's first version.
-    pub(super) async fn post_root(
-        &self,
-        view: &View,
-        sheet: Sheet,
-        postscript: &[u8],
-    ) -> Result<()> {
+    pub(super) async fn post_root(&self, view: &View, sheet: Sheet, prices: &Prices) -> Result<()> {
         let workers = view.workers.keys().copied().collect();
         let paid = self.read_each(view, workers, |worker| calls::paidCall { worker }).await?;
         // A worker may have had more than its leaf. That must not come out of others' pay.
@@ -56,20 +51,21 @@ impl Market {
             sheet.earned.get(&worker).map_or(paid, |it| paid.max(*it))
         };
         let total = paid.into_iter().map(share).sum();
-        let call = first_calls::postCall { root: sheet.root(), total, price: self.config.price };
-        self.post(view, &sheet, (call, postscript), total).await
+        let call = first_calls::postCall { root: sheet.root(), total, price: prices.latest };
+        self.post(view, &sheet, (call, prices), total).await
     }
 
     async fn post(
         &self,
         view: &View,
         sheet: &Sheet,
-        call: (impl SolCall, &[u8]),
+        (call, prices): (impl SolCall, &Prices),
         total: U256,
     ) -> Result<()> {
         let (Config { contract, wallet, .. }, root) = (&self.config, sheet.root());
-        self.books.keep(sheet)?;
+        self.books.keep(sheet, prices)?;
         let funds = total.saturating_sub(view.payroll.funded);
+        let call = (call, &prices.postscript()[..]);
         let hash = wallet.send_after(Some(view.block), contract, call, funds).await?;
         tracing::info!(%root, "posted {} of pay, {} of it newly funded, in {hash}", ether(total), ether(funds));
         Ok(())

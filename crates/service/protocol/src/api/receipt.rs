@@ -79,6 +79,10 @@ pub struct Receipt {
     /// The id of the run.
     #[schema(value_type = String)]
     pub run: Id,
+    /// When the run began, in milliseconds since 1970, which sets its price. Every receipt of one
+    /// run has the same. It is left out if an earlier version began the run.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub began: Option<u64>,
     /// Whether the run ended in a verified proof.
     pub proved: bool,
     /// The rows of one chunk, those of all the batch's witnesses together.

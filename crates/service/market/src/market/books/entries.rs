@@ -26,6 +26,9 @@ pub(super) struct Entry {
     pub(super) costs: Vec<(Address, u64)>,
     /// In wei, for each of those.
     pub(super) price: u128,
+    /// When it began, unless an earlier version began it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) began: Option<u64>,
     /// Whether a receipt of it was paid in another way.
     pub(super) is_paid: bool,
     /// Those that were paid by hand.
@@ -50,7 +53,7 @@ impl Entry {
     pub(super) fn counting(mut self, first: &NumberedReceipt, price: u128) -> Self {
         let receipt = &first.receipt.receipt;
         for account in &receipt.workers {
-            self.raise(account.worker, receipt.earned(account.worker), price);
+            self.raise(account.worker, receipt.earned(account.worker), receipt.began, price);
         }
         let all = receipt
             .workers
@@ -71,13 +74,19 @@ impl Entry {
         self.costs.iter().find(|it| it.0 == worker).map(|it| it.1)
     }
 
-    /// False if the worker has that much already. A run keeps the price at which it was first counted.
-    pub(super) fn raise(&mut self, worker: Address, cost: u64, price: u128) -> bool {
+    /// False if the worker has that much already. A run has one time, and one price.
+    pub(super) fn raise(
+        &mut self,
+        worker: Address,
+        cost: u64,
+        began: Option<u64>,
+        price: u128,
+    ) -> bool {
         if cost <= self.cost(worker).unwrap_or(0) {
             return false;
         }
         if self.costs.is_empty() {
-            self.price = price;
+            (self.began, self.price) = (began, price);
         }
         self.costs.retain(|it| it.0 != worker);
         self.costs.push((worker, cost));

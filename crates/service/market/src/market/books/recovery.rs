@@ -12,50 +12,32 @@ use serde_json::json;
 use shardproof_protocol::{Address, Id, Note, Says, Settled};
 
 use super::entries::{ENTRIES, Entries, Entry};
-use super::{Books, FORGOTTEN, PRICES, Prices, RUNS};
-use crate::market::prices::CLOCK;
+use super::pricing::{IN_FORCE, in_force};
+use super::{Books, RUNS};
 
 /// Those of the receipts that were read. Another service may sign with the same key.
 pub(super) const HISTORIES: Table<[u8; 16], ()> = Table::new("histories");
-/// A payslip is signed within so many seconds of its receipt, unless its worker is away.
-const PAYSLIP_DELAY: u64 = 3;
 /// The latest [`Rebuild`], as JSON.
 const REBUILD: Table<(), &[u8]> = Table::new("rebuild");
 
 #[derive(Serialize, Deserialize)]
-pub(super) struct Rebuild {
+struct Rebuild {
     /// In Unix seconds. The books have lost no later receipt.
-    pub(super) at: u64,
-    /// Those of the post that they lacked.
-    pub(super) prices: Prices,
+    at: u64,
 }
 
-impl Rebuild {
-    pub(super) fn record(&self, change: &WriteTransaction) -> Result<()> {
-        change.open_table(REBUILD)?.insert((), &*serde_json::to_vec(self)?)?;
-        let mut prices = change.open_table(PRICES)?;
-        prices.retain_in((CLOCK, 0)..=(CLOCK, u64::MAX), |_, _| false)?;
-        for &(_, time, price) in self.prices.earlier.iter().filter(|it| it.0 == CLOCK) {
-            prices.insert((CLOCK, time), price)?;
-        }
-        prices.insert((CLOCK, self.at + PAYSLIP_DELAY), self.prices.latest)?;
-        Ok(())
-    }
+pub(super) fn note_rebuild(change: &WriteTransaction) -> Result<()> {
+    let rebuild = Rebuild { at: crate::unix_seconds() };
+    change.open_table(REBUILD)?.insert((), &*serde_json::to_vec(&rebuild)?)?;
+    Ok(())
+}
 
-    fn latest(change: &WriteTransaction) -> Result<Option<Self>> {
-        let table = change.open_table(REBUILD)?;
-        Ok(table.get(())?.map(|json| serde_json::from_slice(json.value())).transpose()?)
-    }
+fn last_rebuild(change: &WriteTransaction) -> Result<Option<Rebuild>> {
+    let table = change.open_table(REBUILD)?;
+    Ok(table.get(())?.map(|json| serde_json::from_slice(json.value())).transpose()?)
 }
 
 impl Books {
-    /// Receipts were counted at this price at that time, in Unix seconds.
-    pub(in crate::market) fn note_price(&self, time: u64, price: u128) -> Result<()> {
-        let change = self.change()?;
-        change.open_table(PRICES)?.insert((CLOCK, time + PAYSLIP_DELAY), price)?;
-        Ok(change.commit()?)
-    }
-
     /// Those of the `runs` that are counted for this worker, each with its cost. That is not known
     /// if the run was paid in another way, or an earlier version has it in the sums.
     pub(in crate::market) fn counted(
@@ -83,20 +65,25 @@ impl Books {
         };
         let (change, worker, run, cost) = (self.change()?, *worker, job.run, payslip.earned());
         {
-            let rebuild = Rebuild::latest(&change)?.filter(|it| terms.stamp.at / 1000 <= it.at);
-            let Some(Rebuild { prices, .. }) = rebuild else { return Ok(false) };
+            let signed = terms.stamp.at / 1000;
+            if last_rebuild(&change)?.is_none_or(|it| it.at < signed) {
+                return Ok(false);
+            }
             let mut entries = Entries::open(&change)?;
             let mut entry = entries.get(run)?;
             let is_ours = change.open_table(HISTORIES)?.get(terms.stamp.deployment.0)?.is_some();
             // An earlier version has it in the sums.
             let lacks_costs =
                 entry.receipt.is_none() && change.open_table(RUNS)?.get(run.0)?.is_some();
-            let price = prices.of_lost(payslip.cell, payslip.receipt, terms.stamp.at / 1000);
+            let (prices, began) = (in_force(&change.open_table(IN_FORCE)?)?, note.began());
+            let price = match began {
+                Some(began) => prices.at(began),
+                None => prices.of_lost(payslip.cell, payslip.receipt, signed),
+            };
             if !is_ours
                 || lacks_costs
-                || price == FORGOTTEN
                 || entry.is_paid
-                || !entry.raise(worker, cost, price)
+                || !price.is_some_and(|price| entry.raise(worker, cost, began, price))
             {
                 return Ok(false);
             }

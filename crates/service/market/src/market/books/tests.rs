@@ -4,11 +4,15 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use redb::{BackendError, StorageBackend, backends::InMemoryBackend};
 use shardproof_protocol::api::{Credit, Receipt, ReceiptLine, WorkerReceipt};
-use shardproof_protocol::{Identity, JobName, Note, Payslip, Says, SignedReceipt, Terms};
+use shardproof_protocol::{Identity, Note, SignedReceipt};
 
+use super::upgrade::UNPOSTED;
 use super::*;
+use crate::market::prices::CLOCK;
 
 const WORKER: Address = Address([7; 20]);
+const POST: B256 = B256::repeat_byte(1);
+const OTHER_POST: B256 = B256::repeat_byte(2);
 
 /// Each run earns a cost of 10, and has a line that earns nothing.
 fn page(signer: u8, from: ReceiptCursor, runs: &[u8]) -> Vec<NumberedReceipt> {
@@ -30,9 +34,59 @@ fn page(signer: u8, from: ReceiptCursor, runs: &[u8]) -> Vec<NumberedReceipt> {
     page
 }
 
+/// With `runs` that began at these times.
+fn timed(from: ReceiptCursor, runs: &[(u8, u64)]) -> Vec<NumberedReceipt> {
+    let mut all = Vec::<NumberedReceipt>::new();
+    for &(run, began) in runs {
+        let receipt = page(1, all.last().map_or(from, NumberedReceipt::cursor), &[run]).remove(0);
+        let receipt = Receipt { began: Some(began), ..receipt.receipt.receipt };
+        all.push(SignedReceipt::sign(&Identity::from_seed([1; 32]), receipt).into());
+    }
+    all
+}
+
+fn read(books: &Books, from: ReceiptCursor, page: &[NumberedReceipt]) -> Result<u64> {
+    books.count((0, from), page, Tally::new(Identity::from_seed([1; 32]).address()))?;
+    Ok(earned(books))
+}
+
+fn earned(books: &Books) -> u64 {
+    books.earned_by(WORKER).unwrap().to()
+}
+
+/// As a market opens them that starts at this price.
+fn started(dir: &Path, price: u128) -> Books {
+    let books = Books::open(dir, "one").unwrap();
+    books.upgrade((price, price), &[].into(), &[]).unwrap();
+    books
+}
+
+/// The first price, and then each change with its time.
+fn list(first: u128, changes: &[(u64, u128)]) -> Prices {
+    let mut prices = Prices::only(first);
+    changes.iter().for_each(|&(from, price)| _ = prices.change(from, price));
+    prices
+}
+
+/// As 507f417b read a page, at the price of its day. The books stay that version's.
 fn count(books: &Books, from: ReceiptCursor, page: &[NumberedReceipt], price: u128) -> Result<u64> {
-    books.count((0, from), page, Tally::new(Identity::from_seed([1; 32]).address()), price)?;
-    Ok(books.earned_by(WORKER)?.to())
+    let change = books.change()?;
+    change.open_table(IN_FORCE)?.insert((), &*serde_json::to_vec(&Prices::only(price))?)?;
+    change.commit()?;
+    let (earned, change) = (read(books, from, page)?, books.change()?);
+    for NumberedReceipt { number, .. } in page {
+        change.open_table(POSTED_PRICES)?.insert((0, *number), price)?;
+        change.open_table(UNPOSTED)?.insert((0, *number), ())?;
+    }
+    change.commit()?;
+    Ok(earned)
+}
+
+/// As that version noted a post of its own.
+fn agree(books: &Books) {
+    let change = books.change().unwrap();
+    change.delete_table(UNPOSTED).unwrap();
+    change.commit().unwrap();
 }
 
 #[test]
@@ -78,8 +132,9 @@ fn without_entries(dir: &Path, paid: &BTreeSet<Id>) -> Books {
 
 fn with_only_sums(books: Books) -> Books {
     let change = books.change().unwrap();
-    assert!(change.delete_table(PRICES).unwrap() && change.delete_table(UNPOSTED).unwrap());
+    assert!(change.delete_table(POSTED_PRICES).unwrap() && change.delete_table(UNPOSTED).unwrap());
     assert!(change.delete_table(entries::ENTRIES).unwrap());
+    change.open_table(LISTS).unwrap().retain(|_, _| false).unwrap();
     change.commit().unwrap();
     books
 }
@@ -90,7 +145,7 @@ fn books_from_before_there_were_entries_set_off_a_run_once() {
     for paid_before in [&BTreeSet::new(), &paid] {
         let dir = tempfile::tempdir().unwrap();
         let books = without_entries(dir.path(), paid_before);
-        books.upgrade(6, &[].into(), &[]).unwrap();
+        books.upgrade((6, 6), &[].into(), &[]).unwrap();
         books.set_off(&paid, &[]).unwrap();
         assert_eq!(books.earned_by(WORKER).unwrap(), U256::from(6 * 20));
     }
@@ -100,16 +155,18 @@ fn books_from_before_there_were_entries_set_off_a_run_once() {
 fn a_post_that_the_books_lack_prices_only_what_they_have_not_posted_themselves() {
     let dir = tempfile::tempdir().unwrap();
     let books = without_entries(dir.path(), &BTreeSet::new());
-    books.upgrade(5, &[].into(), &[]).unwrap();
+    books.upgrade_sums(5, &[].into(), &[]).unwrap();
     for run in [4, 5] {
-        books.agree(100).unwrap();
+        agree(&books);
         let from = books.place(0, u64::MAX).unwrap();
         count(&books, from, &page(1, from, &[run]), 5).unwrap();
     }
-    assert_eq!([99, 100, 101].map(|it| books.are_before(it).unwrap()), [false, false, true]);
-    books.rebuild(&Prices { earlier: Vec::new(), latest: 9 }).unwrap();
-    assert_eq!(books.earned_by(WORKER).unwrap(), U256::from(6 * 30 + 5 * 10 + 9 * 10));
-    assert_eq!(books.prices(9).unwrap().earlier, [(0, 2, 6), (0, 3, 5)]);
+    books.upgrade((9, 9), &[].into(), &[]).unwrap();
+    assert_eq!(books.prices_after(POST).unwrap(), None);
+    let prices = books.adopt(POST, Prices::only(9)).unwrap();
+    assert_eq!(earned(&books), 6 * 30 + 5 * 10 + 9 * 10);
+    assert_eq!(prices.numbered, [(0, 2, 6), (0, 3, 5)]);
+    assert_eq!(books.prices_after(POST).unwrap(), Some(prices));
 }
 
 /// A disk that takes nothing once its flag is set.
@@ -181,35 +238,57 @@ fn a_first_start_that_was_killed_is_made_again() {
 #[test]
 fn a_later_post_corrects_the_prices_that_an_earlier_one_gave() {
     let dir = tempfile::tempdir().unwrap();
-    let books = Books::open(dir.path(), "one").unwrap();
-    count(&books, 0.into(), &page(1, 0.into(), &[1, 2]), 5).unwrap();
-    books.rebuild(&Prices { earlier: Vec::new(), latest: 10 }).unwrap();
-    books.catch_up(100).unwrap();
-    books.rebuild(&Prices { earlier: vec![(0, 0, 10)], latest: 5 }).unwrap();
-    assert_eq!(books.earned_by(WORKER).unwrap(), U256::from(100 + 50));
+    let books = started(dir.path(), 5);
+    read(&books, 0.into(), &page(1, 0.into(), &[1, 2])).unwrap();
+    books.adopt(POST, Prices::only(10)).unwrap();
+    books.adopt(OTHER_POST, Prices::only(5).with_numbered(vec![(0, 0, 10)])).unwrap();
+    assert_eq!(earned(&books), 100 + 50);
 }
 
-/// The post is the same as if those very receipts had been counted at 10, before the price was cut.
+/// Runs 1 and 2 were paid at 10 before the price was cut. A restore has given run 3 the number of run 2.
 #[test]
-#[should_panic(expected = "known issue")]
 fn rebuilt_books_give_no_new_receipt_the_price_of_a_lost_one_with_its_number() {
     let dir = tempfile::tempdir().unwrap();
-    let [lost, rebuilt] =
-        ["lost", "new"].map(|it| Books::open(&dir.path().join(it), "one").unwrap());
-    count(&lost, 0.into(), &page(1, 0.into(), &[1, 2]), 10).unwrap();
-    count(&rebuilt, 0.into(), &page(1, 0.into(), &[1, 3]), 5).unwrap();
-    rebuilt.rebuild(&lost.prices(5).unwrap()).unwrap();
-    let earned = rebuilt.earned_by(WORKER).unwrap();
-    assert_eq!(earned, U256::from(100 + 50), "known issue: a post names receipts by number");
+    let rebuilt = started(dir.path(), 5);
+    read(&rebuilt, 0.into(), &timed(0.into(), &[(1, 100), (3, 400)])).unwrap();
+    rebuilt.adopt(POST, list(10, &[(300, 5)])).unwrap();
+    assert_eq!(earned(&rebuilt), 100 + 50);
 }
 
 #[test]
-fn a_run_that_is_read_again_after_a_fork_is_posted_at_its_first_price() {
+fn a_run_has_the_price_of_its_start_whenever_it_is_read_and_whichever_post_is_the_last() {
     let dir = tempfile::tempdir().unwrap();
-    let books = Books::open(dir.path(), "one").unwrap();
-    count(&books, 0.into(), &page(1, 0.into(), &[1, 2]), 10).unwrap();
-    count(&books, 0.into(), &page(1, 0.into(), &[2, 3]), 5).unwrap();
-    assert_eq!(books.prices(5).unwrap().earlier, [(0, 0, 10)]);
+    let (books, all) = (started(dir.path(), 10), timed(0.into(), &[(1, 300), (2, 299), (3, 301)]));
+    assert_eq!(read(&books, 0.into(), &all[..1]).unwrap(), 100);
+    books.count_by(POST, &list(10, &[(300, 5)])).unwrap();
+    assert_eq!(read(&books, all[0].cursor(), &all[1..]).unwrap(), 50 + 100 + 50);
+    assert_eq!(books.last_began().unwrap(), Some(301));
+    // The chain goes back to a post that another life of the market made.
+    books.adopt(OTHER_POST, list(10, &[(301, 7)])).unwrap();
+    assert_eq!(earned(&books), 100 + 100 + 70);
+    books.count_by(POST, &books.prices_after(POST).unwrap().unwrap()).unwrap();
+    assert_eq!(earned(&books), 50 + 100 + 50);
+}
+
+#[test]
+fn books_of_507f417b_keep_each_price_and_give_them_to_books_that_are_rebuilt() {
+    let dir = tempfile::tempdir().unwrap();
+    let (books, all) = (Books::open(dir.path(), "one").unwrap(), page(1, 0.into(), &[1, 2, 3, 4]));
+    count(&books, 0.into(), &all[..2], 10).unwrap();
+    agree(&books);
+    count(&books, all[1].cursor(), &all[2..3], 5).unwrap();
+    for _ in 0..2 {
+        books.upgrade((10, 7), &[].into(), &[]).unwrap();
+    }
+    let mut prices = books.prices_after(B256::ZERO).unwrap().unwrap();
+    prices.change(300, 2);
+    books.count_by(POST, &prices).unwrap();
+    let all = [all.clone(), timed(all[3].cursor(), &[(5, 299), (6, 300)])].concat();
+    assert_eq!(read(&books, all[2].cursor(), &all[3..]).unwrap(), 200 + 50 + 70 + 70 + 20);
+    let rebuilt = started(&dir.path().join("rebuilt"), 2);
+    read(&rebuilt, 0.into(), &all).unwrap();
+    assert_eq!(rebuilt.adopt(POST, prices.clone()).unwrap(), prices);
+    assert_eq!(earned(&rebuilt), earned(&books));
 }
 
 #[test]
@@ -222,19 +301,21 @@ fn a_second_receipt_does_not_pay_what_a_claim_against_the_first_has_paid() {
     assert_eq!(count(&books, 0.into(), &page(1, 0.into(), &[1]), 1).unwrap(), 4);
 }
 
+/// Of a run that earned a cost of 10, written `at` that time.
+fn payslip_of(run: u8, history: u8, at: u64, began: Option<u64>) -> Note {
+    let receipt = page(1, 0.into(), &[run]).remove(0).receipt.receipt;
+    let (history, steps) = (Id([history; 16]), vec!["wires".into()]);
+    Note::payslip(&Receipt { history, began, steps, ..receipt }, WORKER, at)
+}
+
 #[test]
 fn a_payslip_counts_once_and_only_if_it_is_this_services_from_before_a_rebuild() {
-    let payslip = |run, history, at| {
-        let lines = vec![(0, 0, Credit::Used)];
-        let says = Says::Payslip(Payslip { costs: vec![10], lines, ..Payslip::default() });
-        let job = JobName { tenant: "north".into(), batch: 0, run: Id([run; 16]) };
-        Note { worker: WORKER, job, says, terms: Some(Terms::of_history(Id([history; 16]), at)) }
-    };
+    let payslip = |run, history, at| payslip_of(run, history, at, None);
     let dir = tempfile::tempdir().unwrap();
-    let books = Books::open(dir.path(), "one").unwrap();
-    count(&books, 0.into(), &page(1, 0.into(), &[1]), 3).unwrap();
+    let books = started(dir.path(), 3);
+    read(&books, 0.into(), &page(1, 0.into(), &[1])).unwrap();
     assert!(!books.recover(&payslip(2, 0, 1)).unwrap());
-    books.rebuild(&Prices { earlier: Vec::new(), latest: 3 }).unwrap();
+    books.adopt(POST, Prices::only(3)).unwrap();
     books.set_off(&[Id([9; 16])].into(), &[]).unwrap();
     let unstamped = Note { terms: None, ..payslip(2, 0, 1) };
     for note in
@@ -248,16 +329,23 @@ fn a_payslip_counts_once_and_only_if_it_is_this_services_from_before_a_rebuild()
 }
 
 #[test]
-fn a_lost_receipt_has_the_price_of_its_time_and_not_of_its_number() {
+fn a_lost_receipt_has_the_price_of_its_time_and_not_of_its_number_or_its_payslip() {
     let dir = tempfile::tempdir().unwrap();
-    let books = Books::open(dir.path(), "one").unwrap();
-    for (run, time, price) in [(1, 100, 10), (2, 200, 5)] {
-        books.note_price(time, price).unwrap();
-        count(&books, 0.into(), &page(1, 0.into(), &[run]), price).unwrap();
+    let books = started(dir.path(), 5);
+    read(&books, 0.into(), &timed(0.into(), &[(1, 900_000)])).unwrap();
+    // An earlier version posted that its price was 30 until second 100.
+    let posted = list(10, &[(300_000, 5)]).with_numbered(vec![(0, 0, 20), (CLOCK, 100, 30)]);
+    books.adopt(POST, posted).unwrap();
+    for (run, at, began, price) in [
+        (2, 800_000, Some(299_999), 10),
+        (3, 300_001, Some(300_000), 5),
+        (4, 100_000, None, 30),
+        (5, 101_000, None, 10),
+    ] {
+        let before = earned(&books);
+        assert!(books.recover(&payslip_of(run, 0, at, began)).unwrap());
+        assert_eq!(earned(&books) - before, 10 * price, "run {run}");
     }
-    let rebuilt = Books::open(&dir.path().join("rebuilt"), "one").unwrap();
-    rebuilt.rebuild(&books.prices(5).unwrap()).unwrap();
-    assert_eq!([101, 199].map(|time| rebuilt.prices(5).unwrap().of_lost(0, 0, time)), [10, 5]);
 }
 
 #[test]
@@ -267,24 +355,23 @@ fn books_that_had_only_sums_are_rebuilt_at_the_prices_that_those_had() {
         [(&[10, 10, 10][..], false), (&[12, 12, 5], false), (&[9, 9, 3, 7, 7, 5], true)]
     {
         let dir = tempfile::tempdir().unwrap();
-        let [old, rebuilt] =
-            ["old", "new"].map(|it| Books::open(&dir.path().join(it), "one").unwrap());
+        let old = Books::open(&dir.path().join("old"), "one").unwrap();
+        let rebuilt = started(&dir.path().join("new"), 5);
+        [&old, &rebuilt].iter().for_each(|books| books.set_off(&paid, &[]).unwrap());
         for (run, &price) in (0..).zip(prices) {
-            for (books, price) in [(&old, price), (&rebuilt, 5)] {
-                books.set_off(&paid, &[]).unwrap();
-                let from = books.place(0, u64::MAX).unwrap();
-                count(books, from, &page(1, from, &[run]), price).unwrap();
-            }
+            let from = old.place(0, u64::MAX).unwrap();
+            count(&old, from, &page(1, from, &[run]), price).unwrap();
+            read(&rebuilt, from, &page(1, from, &[run])).unwrap();
             if has_posted {
-                old.keep(&Sheet::new(old.earned().unwrap())).unwrap();
+                old.keep(&Sheet::new(old.earned().unwrap(), None), &Prices::only(price)).unwrap();
             }
         }
         let old = with_only_sums(old);
-        old.upgrade(5, &paid, &[]).unwrap();
-        let posted = old.prices(5).unwrap();
-        rebuilt.rebuild(&posted).unwrap();
+        old.upgrade((5, 5), &paid, &[]).unwrap();
+        let posted = old.prices_after(B256::ZERO).unwrap().unwrap();
+        rebuilt.adopt(POST, posted.clone()).unwrap();
         assert_eq!(rebuilt.earned().unwrap(), old.earned().unwrap(), "{prices:?}");
-        assert_eq!(posted.at(0, 2), prices[2]);
+        assert_eq!(posted.of_number(0, 2), Some(prices[2]));
     }
 }
 

@@ -1,25 +1,57 @@
-//! Books of the version that kept only each worker's sum.
+//! Books of the versions that priced a receipt as they read it. The first kept only each worker's sum.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 
-use alloy_primitives::U256;
+use alloy_primitives::{B256, U256};
 use anyhow::Result;
-use redb::{ReadableTable, ReadableTableMetadata};
+use redb::{ReadableTable, ReadableTableMetadata, TableDefinition as Table};
 use shardproof_protocol::{Id, Settled, api::NumberedReceipt};
 
 use super::entries::{Entries, Entry};
 use super::old_prices::{blend, infer};
-use super::{Books, EARNED, FILES, PLACES, PRICES, SHEETS, UNPOSTED};
+use super::pricing::{numbered, put_in_force};
+use super::{Books, EARNED, FILES, PLACES, POSTED_PRICES, SHEETS};
+use crate::market::prices::{CLOCK, Prices};
 use crate::sheet::Earned;
+
+/// The places in [`POSTED_PRICES`] that no post of these books had, until they are upgraded.
+pub(super) const UNPOSTED: Table<(u32, u64), ()> = Table::new("unposted");
+const AGREED_AT: Table<(), u64> = Table::new("agreed at");
 
 /// The entries of the runs that one file has the first receipts of, at a price of 1.
 type Page = BTreeMap<Id, Entry>;
 
 impl Books {
+    /// Gives books their first list: the price that each receipt so far was counted at, and `price`
+    /// for all others. `last_price` is the contract's.
+    pub(in crate::market) fn upgrade(
+        &self,
+        (last_price, price): (u128, u128),
+        paid: &BTreeSet<Id>,
+        claims: &[Settled],
+    ) -> Result<()> {
+        if self.prices_after(B256::ZERO)?.is_some() {
+            return Ok(());
+        }
+        self.upgrade_sums(last_price, paid, claims)?;
+        let change = self.change()?;
+        put_in_force(&change, B256::ZERO, &Prices::only(price).with_numbered(numbered(&change)?))?;
+        {
+            let mut prices = change.open_table(POSTED_PRICES)?;
+            prices.retain_in((CLOCK, 0).., |_, _| false)?;
+            for row in change.open_table(UNPOSTED)?.iter()? {
+                prices.remove(row?.0.value())?;
+            }
+        }
+        change.delete_table(UNPOSTED)?;
+        change.delete_table(AGREED_AT)?;
+        Ok(change.commit()?)
+    }
+
     /// Makes entries of the receipts in the folder, if they give the sums at the `last_price`.
     /// Otherwise the sums stay, and posts get the prices from which a rebuild would give them.
-    pub(in crate::market) fn upgrade(
+    pub(super) fn upgrade_sums(
         &self,
         last_price: u128,
         paid: &BTreeSet<Id>,
@@ -27,7 +59,8 @@ impl Books {
     ) -> Result<()> {
         let (sums, change) = (self.earned()?, self.change()?);
         {
-            let (places, mut prices) = (change.open_table(PLACES)?, change.open_table(PRICES)?);
+            let (places, mut prices) =
+                (change.open_table(PLACES)?, change.open_table(POSTED_PRICES)?);
             if places.is_empty()? || !prices.is_empty()? {
                 return Ok(());
             }
