@@ -14,19 +14,23 @@
 
 **Tests.** The two in `layouts/same_key.rs`.
 
-## Still open
+## A circuit from before format 9
 
 A circuit that dd873cc registered with `--layout least-gas` passes for one that 80150ee made of `--witnesses N`, until it is retired. Its record, cut key and shards have the same bytes in both versions.
 
 Knowing the version would not help either, since dd873cc made the same guess, and stored nothing when it did. So take two tenants of dd873cc with that circuit, of whom one also ran `register --witnesses 8` and deployed the key.
-Their stores are equal. The same command must give one the deployed key, and the other `keygen`'s. Refusing it would stop each script that registers at every start.
+Their stores are equal. The same command must give one the deployed key, and the other `keygen`'s.
 
 We ran that on dd873cc. Its `register --witnesses 8` changed no blob of a backup, and the records grew no more than by a restart alone. We then upgraded the service, and built two other rules into `register`.
 
 | the earlier key is kept | a tenant who never ran the command | one who deployed its key, and has sent single witnesses | one who has sent several at once |
 |---|---|---|---|
-| always, as now | **not `keygen`'s key** | kept | kept |
+| always | **not `keygen`'s key** | kept | kept |
 | never | a new key | **another key** | **another key** |
 | if that circuit has had a batch of several witnesses | a new key | **another key** | kept |
 
-With another key, the deployed contract refuses every later proof. So the key is kept, which harms no deployed contract. `keygen --layout plain` made the same bytes, and a warning names the way to a new one. `nor_does_one_from_before_format_9` is expected to fail.
+With another key, the deployed contract refuses every later proof. So at first the key was kept, with a warning. But that is still a wrong key for the first tenant, and no rule can be right for all three.
+
+**Fix.** `register` refuses, registers nothing, and prints the options that give each key. A script that registers at every start stops once, and no key changes by a guess. The refusal costs one more conversion of the file, to name the new layout.
+
+**Tests.** `after_one_from_before_format_9_it_refuses_and_names_the_options_for_each_key` runs both offers, and holds each key against `keygen`'s. `a_file_that_an_earlier_build_registered_keeps_its_verifying_key` follows the offer after a real upgrade from 80150ee.

@@ -67,19 +67,26 @@ async fn a_file_that_an_earlier_build_registered_keeps_its_verifying_key() {
     let (alice, coordinator) = (&service.alice, &service.cluster.coordinators[0].process);
     let file = service.file("powers.r1cs", &powers(12_000));
     let register = async |size| alice.register(&file, size, |_| {}).await.unwrap();
-    let with_a_hint = || {
+    let by_command = |options: &str| {
         let mut command = std::process::Command::new(&installed);
-        command.args(["register", "--no-shards", "--witnesses", "2", "--circuit"]).arg(&file);
+        command.args(["register", "--no-shards", "--circuit"]).arg(&file).args(options.split(' '));
         command.args(["--url", &service.cluster.urls()[0], "--token", &service.token("alice")]);
-        let output = command.output().unwrap();
-        assert!(output.status.success(), "{output:?}");
-        output.stdout
+        command.output().unwrap()
     };
-    let (first, hinted) = (register(None).await.id, with_a_hint());
+    let (first, hinted) = (register(None).await.id, by_command("--witnesses 2"));
+    assert!(hinted.status.success(), "{hinted:?}");
     let key = alice.verifying_key(first).await.unwrap();
     install_ours(&installed);
     stop_and_start(coordinator).await;
-    assert_eq!((register(None).await.id, with_a_hint()), (first, hinted));
+    let mut again = by_command("--witnesses 2");
+    // Only where the option chose no more than a layout, since dd873cc's id tells its witnesses.
+    if !again.status.success() {
+        let id = String::from_utf8_lossy(&hinted.stdout);
+        let all = alice.circuits().await.unwrap();
+        assert!(all.iter().any(|it| it.id.to_string() == id.trim() && it.slots == 1));
+        again = by_command(&same_key::offered_options(&again, id.trim())[0]);
+    }
+    assert_eq!((register(None).await.id, again.stdout), (first, hinted.stdout));
 
     // Another tenant gets the cheaper layout for the same id.
     let bob = service.impatient("bob");

@@ -2,12 +2,12 @@
 //!
 //! The service converts a .r1cs file in the default way. Any other choice is made here, so that a
 //! circuit's id still tells its verifying key. A contract may be deployed for that key, so a command
-//! that is repeated sends what it sent before, whichever version ran it then.
+//! that is repeated sends what it sent before. If the records do not show what that was, it is refused.
 
 use std::path::Path;
 
-use anyhow::{Context, Result};
-use shardproof_circuit::{Circuit, Digest, R1csChoice};
+use anyhow::{Context, Result, bail};
+use shardproof_circuit::{Circuit, Digest, R1csChoice, R1csLayout};
 use shardproof_client::{CircuitInfo, Client};
 use shardproof_prover::Scheme;
 use tempfile::{NamedTempFile, TempPath};
@@ -42,8 +42,8 @@ impl Sending {
         let service = client.key_making().await?;
         // The service refuses a scheme that it has no setup for.
         let setup = service.setups.iter().find(|it| scheme.is_none_or(|own| own == it.scheme));
-        if let Some((made, due)) =
-            circuit.zip(setup.map(|it| options.conversion((it.scheme, it.log_rows))))
+        let due = setup.map(|it| options.conversion((it.scheme, it.log_rows)));
+        if let Some((made, due)) = circuit.zip(due)
             && (due.choice != usual.choice || made.gates() > due.most_rows)
             && !service.inherited.contains(&sending.id(file)?)
         {
@@ -55,7 +55,19 @@ impl Sending {
         // Retiring such a circuit is a way to get a new key.
         let active = client.circuits().await?.into_iter().map(|it| it.id);
         let earlier = Vec::from_iter(active.filter(|id| service.inherited.contains(id)));
-        Ok(Self::with_a_hint(&earlier, file, options)?.unwrap_or(sending))
+        if let Some((id, kept)) = Self::with_a_hint(&earlier, file, options)?
+            && let Some(new) = R1csLayout::of(layout::open(file, due.unwrap_or(usual))?.relation())
+        {
+            bail!(
+                "an earlier version registered this file as {id}, perhaps by this very command, which \
+                 now makes another verifying key. Say which you want, in place of any --layout and \
+                 --witnesses:\n  `--layout {}` keeps that id and its key, as a deployed contract needs\n  \
+                 `--layout {} --witnesses {witnesses}` gives the key that `keygen` makes today",
+                kept.name(),
+                new.name(),
+            );
+        }
+        Ok(sending)
     }
 
     /// What this command sent when `--witnesses` only chose a layout, if the tenant has that circuit.
@@ -63,7 +75,7 @@ impl Sending {
         earlier: &[Digest],
         file: &Path,
         options: &LayoutOptions,
-    ) -> Result<Option<Self>> {
+    ) -> Result<Option<(Digest, R1csLayout)>> {
         let own = Digest::of_files([file])?;
         let has_any = earlier.iter().any(|&id| id != own);
         if !has_any || !(2..=MAX_HINT).contains(&options.witnesses) {
@@ -73,17 +85,10 @@ impl Sending {
             R1csChoice::Cheapest { witnesses } => R1csChoice::CheapestRowByRow { witnesses },
             other => other,
         };
-        let hinted = Self { converted: Some(written(&layout::open(file, choice)?)?), witnesses: 1 };
-        let id = hinted.id(file)?;
-        if id == own || !earlier.contains(&id) {
-            return Ok(None);
-        }
-        tracing::warn!(
-            "an earlier version registered this file as {id}, so that key is kept, and it stacks no \
-             witnesses: for a new id and verifying key, add `--layout quintic`, or whichever \
-             `shardproof inspect` shows first"
-        );
-        Ok(Some(hinted))
+        let circuit = layout::open(file, choice)?;
+        let id = Self { converted: Some(written(&circuit)?), witnesses: 1 }.id(file)?;
+        let is_known = id != own && earlier.contains(&id);
+        Ok(R1csLayout::of(circuit.relation()).filter(|_| is_known).map(|layout| (id, layout)))
     }
 
     fn id(&self, file: &Path) -> Result<Digest> {

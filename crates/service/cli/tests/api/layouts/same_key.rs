@@ -1,6 +1,7 @@
 //! `register` and `keygen` make one key of the same file and options.
 
 use std::fs;
+use std::process::{Command, Output};
 
 use super::powers;
 use crate::bad_input::r1cs;
@@ -37,8 +38,7 @@ async fn another_registration_of_the_file_changes_no_key() {
 
 /// Its records are those of a tenant who has deployed the key that this command gave before the upgrade.
 #[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn nor_does_one_from_before_format_9() {
+async fn after_one_from_before_format_9_it_refuses_and_names_the_options_for_each_key() {
     let shape = Shape { log_gates: 12, scheme: Scheme::Powers, workers: 0, ..SMALL };
     let service = Service::start(shape).await;
     service.file("file.r1cs", &powers(20));
@@ -49,8 +49,25 @@ async fn nor_does_one_from_before_format_9() {
     stopped.start().await;
     service.register_as_keygen("--witnesses 4 --layout quintic");
     let to = format!("--url {} --token {}", service.cluster.urls()[0], service.token("alice"));
-    let info = service.folder.run(0, &format!("register --circuit file.r1cs --witnesses 8 {to}"));
-    assert!(info["id"] != *earlier, "known issue: the earlier key is kept");
+    let mut register = Command::new(env!("CARGO_BIN_EXE_shardproof"));
+    register.args(format!("register --circuit file.r1cs --witnesses 8 {to}").split(' '));
+    let before = service.alice.circuits().await.unwrap().len();
+    let output = register.current_dir(service.folder.path("")).output().unwrap();
+    let [kept, new] = offered_options(&output, &earlier);
+    assert_eq!(service.alice.circuits().await.unwrap().len(), before);
+    assert_eq!(service.register_as_keygen(&kept), earlier);
+    assert_ne!(service.register_as_keygen(&new), earlier);
+    service.folder.run(0, "keygen --srs srs --out keys --circuit file.r1cs --witnesses 8");
+    let key = |name| fs::read(service.folder.path(name)).unwrap();
+    assert!(key("key") == key("keys/verifying.key"), "`{new}` gives another key than `keygen`");
+}
+
+/// Of a `register` that has refused to guess: those that keep this `id`, and those for a new key.
+pub fn offered_options(output: &Output, id: &str) -> [String; 2] {
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.code() == Some(2) && said.contains(id), "{output:?}");
+    let quoted = said.split('`').filter(|it| it.starts_with("--layout ")).map(String::from);
+    Vec::from_iter(quoted).try_into().unwrap()
 }
 
 #[tokio::test]
