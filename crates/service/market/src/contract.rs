@@ -234,10 +234,25 @@ impl Contract {
         Ok(self.payroll(self.latest().await?).await?.price)
     }
 
-    /// What this call of `collect` sent, unless the node fails to say.
-    pub(crate) async fn collected_in(&self, call: B256) -> Option<U256> {
-        let receipt = self.node.get_transaction_receipt(call).await.ok()??;
-        Some(receipt.decoded_log::<calls::Collected>()?.amount)
+    /// What this mined call of `collect` sent, if it ends with the `tag`. A node behind a balancer may
+    /// lack it for a moment.
+    pub(crate) async fn collected_in(&self, call: B256, tag: &[u8]) -> Result<Option<U256>> {
+        let ask = async || {
+            let sent: Option<Sent> =
+                self.node.client().request("eth_getTransactionByHash", [call]).await?;
+            let receipt = self.node.get_transaction_receipt(call).await?;
+            let (sent, event) = sent
+                .zip(receipt.and_then(|it| it.decoded_log::<calls::Collected>()))
+                .context("it lacks the transaction")?;
+            anyhow::Ok(sent.input.ends_with(tag).then_some(event.amount))
+        };
+        for _ in 0..20 {
+            if let Ok(wei) = ask().await {
+                return Ok(wei);
+            }
+            tokio::time::sleep(Duration::from_millis(250)).await;
+        }
+        ask().await.map_err(|error| self.describe(error))
     }
 
     pub(crate) async fn payroll(&self, at: Block) -> Result<calls::payrollReturn> {

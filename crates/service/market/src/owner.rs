@@ -90,33 +90,51 @@ pub async fn remind(market: &Counter, worker: Address, notes: &[SignedNote]) -> 
     Ok(())
 }
 
-/// Sends the owner the posted pay that it has not had. Returns that, in wei.
+/// What one call of [`collect`] has sent.
+#[derive(Debug, Default)]
+pub struct Collected {
+    /// It is zero if nothing was due, or another call was first.
+    pub wei: U256,
+    /// The one that sent it.
+    pub transaction: Option<TxHash>,
+}
+
+/// Sends the owner the posted pay that it has not had. No two calls report the same pay.
 pub async fn collect(
     contract: &Contract,
     wallet: &Wallet,
     market: Option<&Counter>,
     worker: Address,
-) -> Result<U256> {
+) -> Result<Collected> {
     staked(contract, worker).await?;
     let posted = posted(contract, market, worker).await?;
     let (earned, path) =
         posted.context("this contract keeps only roots of pay: give --market-url")?;
-    let (due, key) = (earned.saturating_sub(contract.paid(worker).await?), worker.0.into());
-    if !due.is_zero() {
-        let sent = match path {
-            None => wallet.send(contract, calls::collectCall { worker: key }, U256::ZERO).await,
-            Some(path) => {
-                let call = first_calls::collectCall { worker: key, earned, path };
-                wallet.send(contract, call, U256::ZERO).await
-            }
-        };
-        // A post may have been mined since `due` was read.
-        if let Ok(call) = sent {
-            return Ok(contract.collected_in(call).await.unwrap_or(due));
-        }
-        unless_done(sent, async || Ok(contract.paid(worker).await? >= earned)).await?;
+    if earned <= contract.paid(worker).await? {
+        return Ok(Collected::default());
     }
-    Ok(due)
+    // Without it, two commands could sign the very same transaction, and both take it for their own.
+    let (tag, key) = (rand::random::<[u8; 8]>(), worker.0.into());
+    let sent = match path {
+        None => {
+            let call = calls::collectCall { worker: key };
+            wallet.send_after(None, contract, (call, &tag), U256::ZERO).await
+        }
+        Some(path) => {
+            let call = first_calls::collectCall { worker: key, earned, path };
+            wallet.send_after(None, contract, (call, &tag), U256::ZERO).await
+        }
+    };
+    let Ok(hash) = sent else {
+        unless_done(sent, async || Ok(contract.paid(worker).await? >= earned)).await?;
+        return Ok(Collected::default());
+    };
+    let wei = contract.collected_in(hash, &tag).await.with_context(|| {
+        format!(
+            "the pay was sent in {hash}, but the node does not say how much; see `stake status`"
+        )
+    })?;
+    Ok(Collected { wei: wei.unwrap_or_default(), transaction: wei.and(Some(hash)) })
 }
 
 /// Starts unbonding. Returns when the stake will be free, in Unix seconds.

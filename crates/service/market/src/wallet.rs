@@ -105,8 +105,8 @@ impl Wallet {
         self.send_after(None, to, (call, &[]), value).await
     }
 
-    /// The same for a call that was worked out from a block. It takes that block's nonce, so it is
-    /// void if the account has sent anything since. The contract ignores the `postscript`.
+    /// The same with a `postscript`, which the contract ignores. A call that was worked out from a
+    /// `block` takes that block's nonce, so it is void if the account has sent anything since.
     pub(crate) async fn send_after<C: SolCall>(
         &self,
         block: Option<Block>,

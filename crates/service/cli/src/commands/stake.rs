@@ -153,9 +153,13 @@ async fn act(action: Action, output: Output) -> Result<Outcome> {
                     tracing::warn!("the market may lack pay from before a restore: {error:#}");
                 }
             }
-            let wei = owner::collect(&contract, &wallet, market.as_ref(), worker).await?;
-            let text = format_args!("sent {} to the owner", ether(wei));
-            output.yes(json!({ "collected": wei.to_string() }), text)
+            let owner::Collected { wei, transaction } =
+                owner::collect(&contract, &wallet, market.as_ref(), worker).await?;
+            let text = match transaction {
+                Some(hash) => format!("sent {} to the owner, in {hash}", ether(wei)),
+                None => "sent nothing: the owner has had all the pay that is posted".into(),
+            };
+            output.yes(json!({ "collected": wei.to_string(), "transaction": transaction }), text)
         }
         Action::Leave { worker, payment } => {
             let (contract, wallet) = payment.open(worker.notes())?;

@@ -1,15 +1,22 @@
 //! Each guard of the contract, with no service.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
+
 use alloy_primitives::{B256, Bytes};
 use alloy_sol_types::{SolCall, SolValue};
 use anyhow::Result;
+use serde_json::json;
 use shardproof_accountable::Domain;
 use shardproof_circuit::Digest;
 use shardproof_lab::scratch::Scratch;
-use shardproof_lab::staking::{Chain, STAKE, WINDOW_SECONDS, wallet, within};
+use shardproof_lab::staking::{Chain, STAKE, WINDOW_SECONDS, until, wallet, within};
 use shardproof_market::calls::*;
-use shardproof_market::{Charge, Contract, Standing, Terms, U256, Vote, owner, parse_units};
+use shardproof_market::{
+    Charge, Contract, Standing, Terms, U256, Vote, Wallet, owner, parse_units,
+};
 use shardproof_protocol::{Address, Identity, KeyFile, Reply};
+use shardproof_relay::Signer;
 
 use crate::node::hosted;
 use crate::{assert_refused, repository};
@@ -83,8 +90,7 @@ impl Court {
 
     async fn pay<C: SolCall>(&self, by: &Identity, call: C, wei: U256) -> Result<()> {
         let hash = within(wallet(by).send(&self.contract, call, wei)).await?;
-        let receipt =
-            self.chain.call("eth_getTransactionReceipt", serde_json::json!([hash])).await?;
+        let receipt = self.chain.call("eth_getTransactionReceipt", json!([hash])).await?;
         let gas: U256 = serde_json::from_value(receipt["gasUsed"].clone())?;
         println!("{gas} gas for {}", C::SIGNATURE);
         Ok(())
@@ -111,7 +117,7 @@ impl Court {
     async fn standing(&self, worker: &Identity) -> Standing {
         let standing = self.contract.worker(worker.address()).await.unwrap().standing();
         let data = Bytes::from(admittedCall { worker: worker.address().0.into() }.abi_encode());
-        let call = serde_json::json!([{ "to": self.address, "data": data }, "latest"]);
+        let call = json!([{ "to": self.address, "data": data }, "latest"]);
         let admitted = self.chain.call("eth_call", call).await.unwrap();
         assert_eq!(admitted.as_str().unwrap().ends_with('1'), standing == Standing::Admitted);
         standing
@@ -296,7 +302,7 @@ async fn collecting_reports_what_was_sent_though_a_post_came_after_its_reads() {
     let court = Court::open().await;
     let (worker, hundred) = (court.staked().await.address(), U256::from(100));
     court.pay(&court.payer, post(&[(worker, hundred)]), hundred).await.unwrap();
-    let earlier = court.chain.call("eth_blockNumber", serde_json::json!([])).await.unwrap();
+    let earlier = court.chain.call("eth_blockNumber", json!([])).await.unwrap();
     court.pay(&court.payer, post(&[(worker, hundred + hundred)]), hundred).await.unwrap();
     let node = hosted(&court.chain.url, move |request: &mut serde_json::Value| {
         if request["method"] == "eth_call" {
@@ -306,16 +312,15 @@ async fn collecting_reports_what_was_sent_though_a_post_came_after_its_reads() {
     });
     let contract = Contract::new(node.await.parse().unwrap(), court.address.0.into()).unwrap();
     let said = within(owner::collect(&contract, &wallet(&court.stranger), None, worker)).await;
-    assert_eq!(said.unwrap(), hundred + hundred);
+    assert_eq!(said.unwrap().wei, hundred + hundred);
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
 async fn collecting_reports_nothing_if_another_call_was_first() {
     let court = Court::open().await;
     let (worker, hundred) = (court.staked().await.address(), U256::from(100));
     court.pay(&court.payer, post(&[(worker, hundred)]), hundred).await.unwrap();
-    let earlier = court.chain.call("eth_blockNumber", serde_json::json!([])).await.unwrap();
+    let earlier = court.chain.call("eth_blockNumber", json!([])).await.unwrap();
     court.anybody(collectCall { worker: worker.0.into() }).await.unwrap();
     let has_tried = std::sync::atomic::AtomicBool::new(false);
     let node = hosted(&court.chain.url, move |request: &mut serde_json::Value| {
@@ -328,7 +333,41 @@ async fn collecting_reports_nothing_if_another_call_was_first() {
     });
     let contract = Contract::new(node.await.parse().unwrap(), court.address.0.into()).unwrap();
     let said = within(owner::collect(&contract, &wallet(&court.stranger), None, worker)).await;
-    assert_eq!(said.unwrap(), U256::ZERO, "known issue: it reports what the other call sent");
+    assert_eq!(said.unwrap().wei, U256::ZERO, "it reports what the other call sent");
+}
+
+/// Both have read the same nonce, and no block comes until both have signed.
+#[tokio::test]
+async fn two_commands_that_collect_at_once_report_the_pay_once() {
+    let (court, notes) = (Court::open().await, Scratch::new());
+    let worker = court.staked().await.address();
+    for (sum, folders) in [(100, ["same", "same"]), (200, ["one", "other"])] {
+        let (hundred, chain) = (U256::from(100), &court.chain);
+        chain.call("evm_setAutomine", json!([true])).await.unwrap();
+        court.pay(&court.payer, post(&[(worker, U256::from(sum))]), hundred).await.unwrap();
+        chain.call("evm_setIntervalMining", json!([0])).await.unwrap();
+        chain.call("evm_setAutomine", json!([false])).await.unwrap();
+        let sends = Arc::new(AtomicU32::new(0));
+        let counted = sends.clone();
+        let node = hosted(&chain.url, move |request: &mut serde_json::Value| {
+            counted.fetch_add((request["method"] == "eth_sendRawTransaction").into(), SeqCst);
+            true
+        });
+        let contract = Contract::new(node.await.parse().unwrap(), court.address.0.into()).unwrap();
+        let collect = async |folder| {
+            let signer = Signer::from_key(&hex::encode(court.stranger.secret())).unwrap();
+            let wallet = Wallet::shared(signer, 200 * 10u128.pow(9), notes.path().join(folder));
+            within(owner::collect(&contract, &wallet, None, worker)).await
+        };
+        let mine = async {
+            until("both have sent", async || Ok(sends.load(SeqCst) > 1)).await?;
+            chain.call("evm_setIntervalMining", json!([1])).await
+        };
+        let (one, other, _) =
+            tokio::try_join!(collect(folders[0]), collect(folders[1]), mine).unwrap();
+        assert_eq!(one.wei + other.wei, hundred, "{one:?} {other:?}");
+        assert!(one.transaction.is_some() != other.transaction.is_some());
+    }
 }
 
 #[tokio::test]

@@ -26,7 +26,7 @@ async fn an_owner_collects_though_the_market_is_gone() {
     let status = stage.run("stake status --dir worker", &member.owner).await.unwrap();
     assert_eq!((&status["earned"], &status["due"]), (&json!(null), &json!(earned.to_string())));
     let said = stage.run("stake collect --dir worker", &member.owner).await.unwrap();
-    assert_eq!(said, json!({ "collected": earned.to_string() }));
+    assert_eq!(said["collected"], json!(earned.to_string()));
 }
 
 /// `old` is for the contract's sources.

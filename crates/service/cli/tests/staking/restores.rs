@@ -79,7 +79,8 @@ async fn pay_whose_receipt_the_books_have_lost_too_does_not_come_out_of_later_pa
     fs::write(member.dir.join(RECORD_FILE), String::from_iter(lines)).unwrap();
     for due in [each, U256::ZERO] {
         let said = stage.run("stake collect --dir worker", &member.owner).await.unwrap();
-        assert_eq!(said, json!({ "collected": due.to_string() }));
+        assert_eq!(said["collected"], json!(due.to_string()));
+        assert_eq!(said["transaction"].is_null(), due.is_zero());
     }
 }
 
