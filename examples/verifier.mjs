@@ -3,12 +3,19 @@
 
 import { readFileSync, realpathSync } from "node:fs";
 import { fileURLToPath } from "node:url";
+import { inspect } from "node:util";
 import { ContractFactory, FetchRequest, JsonRpcProvider, Wallet } from "ethers";
 import solc from "solc";
 
 /** The account of PRIVATE_KEY on the node at RPC_URL, or else the node's own first account, as anvil has. */
 export async function account() {
   const { RPC_URL = "http://127.0.0.1:8545", PRIVATE_KEY } = process.env;
+  // The errors of ethers quote a bad key, and the node's URL, which may hold a key too.
+  if (PRIVATE_KEY && !/^(0x)?[0-9a-f]{64}$/i.test(PRIVATE_KEY)) throw new Error("PRIVATE_KEY is not 64 hexadecimal digits");
+  process.once("uncaughtException", (error) => {
+    console.error(inspect(error).replaceAll(RPC_URL, "RPC_URL"));
+    process.exit(1);
+  });
   // The compiler blocks this thread, which would then not notice that the node has closed an idle connection.
   const request = new FetchRequest(RPC_URL);
   request.setHeader("connection", "close");

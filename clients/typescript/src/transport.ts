@@ -170,7 +170,9 @@ export class Transport {
     if (urls.length === 0 || !urls.every((url) => /^https?:\/\//.test(url))) {
       throw new Error("give each coordinator's address, such as https://host:7400, or set SHARDPROOF_URL");
     }
+    if (urls.some((url) => url.includes("@"))) throw new Error("an address takes no user or password; give a token");
     if (!token) throw new Error("give a token, or set SHARDPROOF_TOKEN");
+    if (/[^!-~]/.test(token)) throw new Error("the token has a space or a control character in it");
     this.#urls = urls.map((url) => url.replace(/\/$/, ""));
     this.#token = token;
     this.#tls = ca ? { secureContext: createSecureContext({ ca: [...rootCertificates, readFileSync(ca)] }) } : {};

@@ -2,8 +2,9 @@
 
 use std::ffi::OsString;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, anyhow, bail};
 use clap::Command;
+use shardproof_store::parse_secret_toml;
 use toml::Value;
 
 use crate::precedence::settled_options;
@@ -16,7 +17,8 @@ pub fn expand(command: &Command, mut args: Vec<OsString>) -> Result<Vec<OsString
     let Some(path) = joined.or(apart) else { return Ok(args) };
     let bytes = std::fs::read(path).with_context(|| format!("cannot read {path}"))?;
     let text = encoding_rs::UTF_8.decode(&bytes).0;
-    let table: toml::Table = text.parse().with_context(|| format!("{path} is not TOML"))?;
+    let table: toml::Table =
+        parse_secret_toml(&text).map_err(|why| anyhow!("{path} is not TOML: {why}"))?;
     let settled = settled_options(command, &args);
     for (name, value) in table {
         let flag = format!("--{}", name.replace('_', "-"));

@@ -16,6 +16,7 @@ pub mod output;
 mod precedence;
 pub mod progress;
 mod provenance;
+mod secrets;
 mod service;
 pub mod signals;
 mod spans;
@@ -23,6 +24,7 @@ mod staking;
 mod symbols;
 mod trimming;
 
+use std::io::{Write, stderr, stdout};
 use std::process::ExitCode;
 
 use anyhow::{Result, bail};
@@ -33,6 +35,7 @@ use shardproof_local::binaries::{LAB, LAB_COMMANDS};
 
 use crate::logging::LogFormat;
 use crate::output::{Outcome, Output};
+use crate::secrets::Secrets;
 
 /// The release, and a digest of the sources.
 pub const VERSION: &str = concat!(env!("CARGO_PKG_VERSION"), "+", env!("SHARDPROOF_SOURCES"));
@@ -70,24 +73,30 @@ pub fn main<C: Subcommand>(
         return status;
     }
     let command = Cli::<C>::command().name(name).about(about);
+    let mut secrets = Secrets::default();
     let outcome = config::expand(&command, std::env::args_os().collect()).and_then(|args| {
+        secrets = Secrets::of(&command, &args);
         let command = precedence::without_overruled_variables(command, &args);
-        let matches = command.try_get_matches_from(args);
-        let cli = matches.and_then(|matches| Cli::from_arg_matches(&matches)).or_else(bad_usage)?;
-        logging::start(cli.log_format);
+        let matches = command.try_get_matches_from(&args);
+        let cli = matches.and_then(|matches| Cli::from_arg_matches(&matches));
+        let cli = cli.or_else(|error| bad_usage(error, &secrets.clone().with_stray(&args)))?;
+        logging::start(cli.log_format, secrets.clone());
         run(cli.command, Output::new(cli.json))
     });
     match outcome {
         Ok(Outcome::Yes) => ExitCode::SUCCESS,
         Ok(Outcome::No) => ExitCode::from(1),
         Err(error) => {
-            eprintln!("error: {error:#}");
+            eprintln!("error: {}", secrets.hide(&format!("{error:#}")));
             ExitCode::from(2)
         }
     }
 }
 
-fn bad_usage<T>(error: clap::Error) -> Result<T> {
+/// Also for `--help`, which shows the values of variables.
+fn bad_usage<T>(error: clap::Error, secrets: &Secrets) -> Result<T> {
+    let text = error.render().to_string();
+    let hidden = secrets.hide(&text);
     match error.get(ContextKind::InvalidSubcommand) {
         Some(ContextValue::String(command))
             if LAB_COMMANDS.contains(&command.as_str())
@@ -95,6 +104,12 @@ fn bad_usage<T>(error: clap::Error) -> Result<T> {
         {
             bail!("`{command}` is a command of the lab: run `{LAB} {command}`")
         }
-        _ => error.exit(),
+        _ if hidden == text => error.exit(),
+        _ => {
+            let mut to: Box<dyn Write> =
+                if error.use_stderr() { Box::new(stderr()) } else { Box::new(stdout()) };
+            let _ = to.write_all(hidden.as_bytes());
+            std::process::exit(error.exit_code())
+        }
     }
 }

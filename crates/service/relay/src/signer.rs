@@ -39,7 +39,11 @@ impl Signer {
     /// From an encrypted key in Ethereum's keystore format, version 3.
     pub fn from_keystore(file: &Path, password: &str) -> Result<Self> {
         let key = PrivateKeySigner::decrypt_keystore(file, password).map_err(|error| {
-            let cause = error.to_string().replace("Mac Mismatch", "the password is wrong");
+            let mut cause = error.to_string().replace("Mac Mismatch", "the password is wrong");
+            // The parser quotes what it found, which may be a plain key.
+            if cause.contains("invalid type") {
+                cause = "it is not a keystore of version 3".into();
+            }
             let cause =
                 cause.replace("`crypto`", "`crypto` (rename the `Crypto` that ethers writes)");
             anyhow!("cannot open the keystore {}: {cause}", file.display())

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 
 use serde::Deserialize;
 
-use crate::{Error, Secret, StoreConfig, config};
+use crate::{Error, Secret, StoreConfig, config, parse_secret_toml};
 
 /// The folder of all cells but the first. It is no part of cell 0.
 pub const CELLS: &str = "cells";
@@ -31,10 +31,9 @@ struct Own {
 
 fn read(file: &Path) -> Result<BTreeMap<u32, Own>, Error> {
     let bad = |why: &str| Error::Invalid(format!("cannot use {}: {why}", file.display()));
-    // Only the message: the parser's full error quotes the line, which may hold a secret.
     let tables: BTreeMap<String, Own> =
-        toml::from_str(&encoding_rs::UTF_8.decode(&config::read(file)?).0)
-            .map_err(|error| bad(error.message()))?;
+        parse_secret_toml(&encoding_rs::UTF_8.decode(&config::read(file)?).0)
+            .map_err(|why| bad(&why))?;
     let check = |(name, own): (String, Own)| match name.parse() {
         _ if [&own.etcd, &own.s3].into_iter().flatten().any(Vec::is_empty) => {
             Err(bad(&format!("[{name}] has an empty list of URLs")))

@@ -107,6 +107,11 @@ pub(crate) fn read(pem: &Path) -> Result<Vec<u8>, Error> {
 
 /// Whoever gave certificates means to use them, and must not get plain text without noticing.
 pub(crate) fn check_url(url: &str, has_certificates: bool) -> Result<(), Error> {
+    // No store would be shown them, and a bucket's URL goes to every worker.
+    if let Some((_, host)) = url.rsplit_once('@') {
+        let why = "has a user or a password; give S3's keys, or etcd's certificate, as options";
+        return Err(Error::Invalid(format!("the URL of {host} {why}")));
+    }
     let wanted = match url.split_once("://") {
         Some(("https", _)) => return Ok(()),
         Some(("http", _)) if !has_certificates => return Ok(()),

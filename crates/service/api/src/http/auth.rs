@@ -68,13 +68,9 @@ pub(super) fn routes() -> Router<Api> {
 /// As [`Tokens::shares`] gives them.
 pub(super) type Shares = BTreeMap<String, (f64, Option<Duration>)>;
 
-/// Parses a tenants file. An error names its line, but does not quote it, since it may hold a token.
+/// Parses a tenants file. An error quotes no token.
 pub fn read_tokens(text: &str) -> anyhow::Result<Tokens> {
-    toml::from_str(text).map_err(|error| {
-        let before = error.span().and_then(|span| text.get(..span.start));
-        let line = before.map(|it| format!("line {}: ", 1 + it.matches('\n').count()));
-        anyhow::anyhow!("{}{}", line.unwrap_or_default(), error.message())
-    })
+    shardproof_store::parse_secret_toml(text).map_err(anyhow::Error::msg)
 }
 
 impl Holders {
