@@ -60,14 +60,18 @@ impl From<Error> for io::Error {
     }
 }
 
+/// An [`Error::Malformed`], with the arguments of `format!`.
+#[macro_export]
 macro_rules! malformed {
     ($($reason:tt)+) => { $crate::Error::Malformed(format!($($reason)+)) };
 }
 
+/// Returns such an error unless the condition holds.
+#[macro_export]
 macro_rules! ensure {
     ($holds:expr, $($reason:tt)+) => {
         if !$holds {
-            return Err($crate::error::malformed!($($reason)+));
+            return Err($crate::malformed!($($reason)+));
         }
     };
 }

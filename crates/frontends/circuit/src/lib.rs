@@ -29,7 +29,10 @@ pub use abreast::{Abreast, Integers};
 pub use block_file::{BlockFile, BlockWriter, Format};
 pub use builder::{Builder, CustomGate, Requirement, Table, Variable};
 pub use checker::{Cell, Constraint, Failure, signed};
-pub use circom::{Conversion, Copies, R1csChoice, R1csLayout, Symbols, for_each_quintic_row};
+pub use circom::{
+    Combination, Constraints, Conversion, Copies, Cursor, Located, R1csChoice, R1csLayout, Symbols,
+    Term, for_each_quintic_row, tables,
+};
 pub use circuit::{Circuit, MAX_GATES};
 pub use digest::{Digest, NotADigest};
 pub use error::{Error, Result};

@@ -7,12 +7,13 @@ use std::cell::Cell;
 use rayon::prelude::*;
 
 use super::{
+    Constraints, Located,
     columns::{Homes, helpers},
     convert::{for_each_gate, write_rows},
     layout::R1csLayout,
     order::for_locality,
     quintic,
-    r1cs::{Located, R1cs},
+    r1cs::R1cs,
 };
 use crate::{Circuit, MAX_GATES, Result, pinned::Pinned};
 
@@ -85,7 +86,8 @@ impl Conversion<'_> {
         self.convert(&R1cs::parse_with(pinned.file(), Some(pinned))?)
     }
 
-    fn convert(self, r1cs: &R1cs) -> Result<Circuit> {
+    /// Converts constraints into a temporary file (in `TMPDIR`).
+    pub fn convert(self, r1cs: &dyn Constraints) -> Result<Circuit> {
         let order = &for_locality(r1cs)?;
         let (layouts, quintic) = match &self.choice {
             R1csChoice::Given(R1csLayout::Quintic) => {
@@ -111,7 +113,7 @@ impl Conversion<'_> {
         }
     }
 
-    fn plain_is_unbeatable(&self, r1cs: &R1cs, order: &[Located]) -> Result<bool> {
+    fn plain_is_unbeatable(&self, r1cs: &dyn Constraints, order: &[Located]) -> Result<bool> {
         let free = (0, 0, R1csLayout::Plain);
         Ok(self.survey(r1cs, order, R1csLayout::Plain, Some(free))?.0 == free)
     }
@@ -120,7 +122,7 @@ impl Conversion<'_> {
     /// that products need. Sums can go anywhere, so they are placed afterwards.
     fn survey(
         &self,
-        r1cs: &R1cs,
+        r1cs: &dyn Constraints,
         order: &[Located],
         layout: R1csLayout,
         to_beat: Option<Rank>,

@@ -46,25 +46,29 @@ pub fn field_header() -> Vec<u8> {
 pub struct Cursor<'a>(pub &'a [u8]);
 
 impl<'a> Cursor<'a> {
+    /// The next so many bytes.
     pub fn take(&mut self, bytes: u64) -> Result<&'a [u8]> {
         let taken = usize::try_from(bytes).ok().and_then(|bytes| self.0.split_off(..bytes));
         taken.ok_or_else(|| malformed!("the file is cut off, or a length in it is wrong"))
     }
 
+    /// The same, for a known number.
     pub fn array<const N: usize>(&mut self) -> Result<&'a [u8; N]> {
         Ok(&self.take(N as u64)?.as_chunks().0[0])
     }
 
+    /// Little-endian.
     pub fn u32(&mut self) -> Result<u32> {
         self.array().copied().map(u32::from_le_bytes)
     }
 
+    /// Little-endian.
     pub fn u64(&mut self) -> Result<u64> {
         self.array().copied().map(u64::from_le_bytes)
     }
 
     /// Reads the start of a file, and returns its number of sections.
-    pub fn preamble(&mut self, magic: &str, version: u32) -> Result<u32> {
+    pub(crate) fn preamble(&mut self, magic: &str, version: u32) -> Result<u32> {
         if !self.0.starts_with(magic.as_bytes()) {
             return Err(Error::wrong_kind(format_args!("not a .{magic} file"), self.0));
         }
@@ -75,18 +79,18 @@ impl<'a> Cursor<'a> {
     }
 
     /// Reads the next section's type and content.
-    pub fn section(&mut self) -> Result<(u32, Self)> {
+    pub(crate) fn section(&mut self) -> Result<(u32, Self)> {
         let (kind, bytes) = (self.u32()?, self.u64()?);
         Ok((kind, Self(self.take(bytes)?)))
     }
 
-    pub fn field_header(&mut self) -> Result<()> {
+    pub(crate) fn field_header(&mut self) -> Result<()> {
         let bytes = self.u32()?;
         Self(self.take(bytes.into()).unwrap_or_default()).check_prime()
     }
 
     /// Whether these bytes are our modulus.
-    pub fn check_prime(self) -> Result<()> {
+    pub(crate) fn check_prime(self) -> Result<()> {
         let top = self.0.last_chunk().copied().map(u64::from_le_bytes);
         let known = OTHER_PRIMES.iter().find(|(bits, _)| Some(*bits) == top);
         let name = known.map(|(_, name)| format!(", that of {name}")).unwrap_or_default();

@@ -11,11 +11,12 @@ use ark_bn254::Fr;
 use ark_ff::{AdditiveGroup, Field};
 
 use super::{
+    Combination, Constraints, Located, Term,
     bits::WaitingBits,
     columns::Homes,
     layout::{BITS_A_ROW, R1csLayout, WideGate},
     quintic,
-    r1cs::{Combination, Located, R1cs, Term},
+    r1cs::R1cs,
 };
 use crate::{
     Circuit, CircuitWriter, Result,
@@ -31,13 +32,13 @@ const PROGRESS_STEP: u64 = 1 << 16;
 
 /// `homes` has the columns that the products need.
 pub(super) fn write_rows(
-    r1cs: &R1cs,
+    r1cs: &dyn Constraints,
     order: &[Located],
     layout: R1csLayout,
     mut homes: Homes,
     progress: &(dyn Fn(R1csLayout, u64, u64) + Sync),
 ) -> Result<Circuit> {
-    let mut writer = CircuitWriter::new(layout.relation(), r1cs.public, r1cs.wires)?;
+    let mut writer = CircuitWriter::new(layout.relation(), r1cs.public(), r1cs.wires())?;
     let told = order.iter().zip(0..).map(|(&constraint, done)| {
         if done % PROGRESS_STEP == 0 {
             progress(layout, done, order.len() as u64);
@@ -70,7 +71,7 @@ pub fn conversion_bytes(bytes: &[u8], most_terms: u64) -> Result<u64> {
 
 /// Gives `each` the gates in order, and the number of the constraint that each comes from.
 pub(super) fn for_each_gate(
-    r1cs: &R1cs,
+    r1cs: &dyn Constraints,
     order: impl Iterator<Item = Located>,
     layout: R1csLayout,
     each: impl FnMut(u32, WideGate) -> Result<()>,
@@ -79,7 +80,7 @@ pub(super) fn for_each_gate(
         each,
         layout,
         source: 0,
-        next_variable: r1cs.wires,
+        next_variable: r1cs.wires(),
         sums: HashMap::new(),
         remembered_terms: 0,
         waiting: WaitingBits::default(),

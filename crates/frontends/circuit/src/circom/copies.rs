@@ -20,7 +20,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::{
-    field_header,
+    Constraints, field_header,
     r1cs::{CONSTRAINTS_SECTION, HEADER_SECTION, MAGIC, R1cs},
     scalar_to_bytes,
 };

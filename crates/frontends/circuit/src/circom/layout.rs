@@ -16,7 +16,7 @@ use ark_bn254::Fr;
 use ark_ff::AdditiveGroup;
 use shardproof_relation::{Columns, Definition, Expr, Relation};
 
-use super::r1cs::Term;
+use super::Term;
 use crate::Row;
 
 /// The rows of a converted circuit. A proof of plain rows takes the least gas.

@@ -7,13 +7,13 @@
 
 use rayon::prelude::*;
 
-use super::r1cs::{Located, R1cs};
+use super::{Constraints, Located};
 use crate::Result;
 
 /// So few constraints fill about one chunk, within which the order does not matter. They keep the file's.
 const FEW_CONSTRAINTS: usize = 1 << 12;
 
-pub(super) fn for_locality(r1cs: &R1cs) -> Result<Vec<Located>> {
+pub(super) fn for_locality(r1cs: &dyn Constraints) -> Result<Vec<Located>> {
     let mut constraints = r1cs.locate()?;
     if constraints.len() > FEW_CONSTRAINTS {
         constraints.par_sort_unstable_by_key(|it| (it.highest_wire, it.number));

@@ -1,9 +1,6 @@
 //! Reads a .r1cs file: constraints `A·B = C`, each side a linear combination of wires.
 
-use ark_bn254::Fr;
-use ark_ff::AdditiveGroup;
-
-use super::{Cursor, scalar_from_bytes};
+use super::{Combination, Constraints, Cursor, Located, scalar_from_bytes};
 use crate::{
     Result,
     error::{ensure, malformed},
@@ -16,46 +13,6 @@ pub const HEADER_SECTION: u32 = 1;
 pub const CONSTRAINTS_SECTION: u32 = 2;
 const LABELS_SECTION: u32 = 3;
 const CUSTOM_GATE_SECTIONS: [u32; 2] = [4, 5];
-
-/// A wire and its coefficient.
-pub type Term = (u32, Fr);
-
-/// `constant + Σ coefficient·wire`, with the wires rising and no coefficient zero.
-pub struct Combination {
-    pub constant: Fr,
-    pub terms: Vec<Term>,
-}
-
-impl Combination {
-    /// Adds up any terms. Wire 0 is the constant 1.
-    pub fn of(mut terms: Vec<Term>) -> Self {
-        terms.sort_by_key(|&(wire, _)| wire);
-        terms.dedup_by(|later, kept| {
-            if later.0 == kept.0 {
-                kept.1 += later.1;
-            }
-            later.0 == kept.0
-        });
-        let constant = if matches!(terms[..], [(0, _), ..]) { terms.remove(0).1 } else { Fr::ZERO };
-        terms.retain(|&(_, coefficient)| coefficient != Fr::ZERO);
-        Self { constant, terms }
-    }
-
-    /// Its terms, after the constant unless that is zero.
-    pub fn with_constant(mut self) -> Vec<Term> {
-        if self.constant != Fr::ZERO {
-            self.terms.insert(0, (0, self.constant));
-        }
-        self.terms.shrink_to_fit();
-        self.terms
-    }
-
-    /// The terms of `factor·self`, the constant among them.
-    pub fn times(&self, factor: Fr) -> impl Iterator<Item = Term> {
-        let all = self.terms.iter().copied().chain([(0, self.constant)]);
-        all.map(move |(wire, coefficient)| (wire, factor * coefficient))
-    }
-}
 
 pub struct R1cs<'a> {
     /// The constant 1 included.
@@ -86,14 +43,6 @@ impl<'a> Checked<'a> {
     fn u32(&mut self, unread: &mut Cursor) -> Result<u32> {
         self.array(unread).map(u32::from_le_bytes)
     }
-}
-
-/// Where a constraint is in the file.
-#[derive(Clone, Copy)]
-pub struct Located {
-    pub number: u32,
-    pub highest_wire: u32,
-    offset: usize,
 }
 
 impl<'a> R1cs<'a> {
@@ -142,24 +91,6 @@ impl<'a> R1cs<'a> {
         Ok(Self { wires, public: public as u32, constraints, section: unread.0, pinned })
     }
 
-    /// Every constraint, in the file's order. Its coefficients are not read yet.
-    pub fn locate(&self) -> Result<Vec<Located>> {
-        let (mut unread, mut located) = (Cursor(self.section), Vec::new());
-        for number in 0..self.constraints {
-            let (offset, mut highest_wire) = (self.section.len() - unread.0.len(), 0);
-            for _ in 0..3 {
-                self.side(number, &mut unread, |wire, _| {
-                    highest_wire = highest_wire.max(wire);
-                    Ok(())
-                })?;
-            }
-            located.push(Located { number, highest_wire, offset });
-        }
-        let claimed = self.constraints;
-        ensure!(unread.0.is_empty(), "the R1CS has more than the {claimed} constraints it claims");
-        Ok(located)
-    }
-
     /// The number of the constraint that has the most terms, and how many.
     pub fn longest(&self) -> Result<(u32, u64)> {
         let (mut unread, mut longest) = (Cursor(self.section), (0, 0));
@@ -177,8 +108,52 @@ impl<'a> R1cs<'a> {
         Ok(longest)
     }
 
-    /// Gives `each` the wire of every term of a constraint.
-    pub fn wires_of(&self, at: Located, mut each: impl FnMut(u32)) -> Result<()> {
+    /// Gives `each` the wire and the coefficient of every term of the next side.
+    fn side(
+        &self,
+        number: u32,
+        unread: &mut Cursor,
+        mut each: impl FnMut(u32, &[u8; 32]) -> Result<()>,
+    ) -> Result<()> {
+        let mut checked = Checked::by(self.pinned);
+        let mut terms = || {
+            (0..checked.u32(unread)?).try_for_each(|_| {
+                let (wire, coefficient) = (checked.u32(unread)?, &checked.array(unread)?);
+                ensure!(wire < self.wires, "there is no wire {wire}");
+                each(wire, coefficient)
+            })
+        };
+        terms().map_err(|error| malformed!("constraint {number}: {error}"))
+    }
+}
+
+impl Constraints for R1cs<'_> {
+    fn wires(&self) -> u32 {
+        self.wires
+    }
+
+    fn public(&self) -> u32 {
+        self.public
+    }
+
+    fn locate(&self) -> Result<Vec<Located>> {
+        let (mut unread, mut located) = (Cursor(self.section), Vec::new());
+        for number in 0..self.constraints {
+            let (offset, mut highest_wire) = (self.section.len() - unread.0.len(), 0);
+            for _ in 0..3 {
+                self.side(number, &mut unread, |wire, _| {
+                    highest_wire = highest_wire.max(wire);
+                    Ok(())
+                })?;
+            }
+            located.push(Located { number, highest_wire, offset });
+        }
+        let claimed = self.constraints;
+        ensure!(unread.0.is_empty(), "the R1CS has more than the {claimed} constraints it claims");
+        Ok(located)
+    }
+
+    fn wires_of(&self, at: Located, each: &mut dyn FnMut(u32)) -> Result<()> {
         let mut unread = Cursor(&self.section[at.offset..]);
         (0..3).try_for_each(|_| {
             self.side(at.number, &mut unread, |wire, _| {
@@ -188,8 +163,7 @@ impl<'a> R1cs<'a> {
         })
     }
 
-    /// A constraint's `[A, B, C]`.
-    pub fn read(&self, Located { number, offset, .. }: Located) -> Result<[Combination; 3]> {
+    fn read(&self, Located { number, offset, .. }: Located) -> Result<[Combination; 3]> {
         let mut unread = Cursor(&self.section[offset..]);
         let mut side = || -> Result<_> {
             let mut terms = Vec::new();
@@ -209,23 +183,5 @@ impl<'a> R1cs<'a> {
             }
         };
         Ok([side()?, side()?, side()?])
-    }
-
-    /// Gives `each` the wire and the coefficient of every term of the next side.
-    fn side(
-        &self,
-        number: u32,
-        unread: &mut Cursor,
-        mut each: impl FnMut(u32, &[u8; 32]) -> Result<()>,
-    ) -> Result<()> {
-        let mut checked = Checked::by(self.pinned);
-        let mut terms = || {
-            (0..checked.u32(unread)?).try_for_each(|_| {
-                let (wire, coefficient) = (checked.u32(unread)?, &checked.array(unread)?);
-                ensure!(wire < self.wires, "there is no wire {wire}");
-                each(wire, coefficient)
-            })
-        };
-        terms().map_err(|error| malformed!("constraint {number}: {error}"))
     }
 }

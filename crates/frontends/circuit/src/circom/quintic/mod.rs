@@ -18,13 +18,14 @@ mod seating;
 mod spans;
 mod substitution;
 mod system;
+pub mod tables;
 mod windows;
 mod words;
 
 use rayon::prelude::*;
 use shardproof_relation::{Columns, Definition, Expr, Relation};
 
-use super::r1cs::{Located, R1cs};
+use super::{Constraints, Located, r1cs::R1cs};
 use crate::{
     Circuit, CircuitWriter, Conversion, KeptConstraints, R1csLayout, Result, Row, Rows,
     error::malformed,
@@ -73,11 +74,11 @@ pub(super) fn most_bytes(r1cs: &R1cs, file_bytes: u64) -> u64 {
 }
 
 pub(super) fn convert(
-    r1cs: &R1cs,
+    r1cs: &dyn Constraints,
     order: &[Located],
     progress: &(dyn Fn(R1csLayout, u64, u64) + Sync),
 ) -> Result<Circuit> {
-    let mut writer = CircuitWriter::new(relation(), r1cs.public, r1cs.wires)?;
+    let mut writer = CircuitWriter::new(relation(), r1cs.public(), r1cs.wires())?;
     for_each_part(r1cs, order, &[], progress, &mut |part| match part {
         Part::Row(row) => writer.push(row),
         Part::Kept(kept) => writer.keep(kept),
@@ -109,7 +110,7 @@ enum Part<'a> {
 type Sink<'a> = &'a mut (dyn FnMut(Part) -> Result<()> + Send);
 
 fn for_each_part(
-    r1cs: &R1cs,
+    r1cs: &dyn Constraints,
     order: &[Located],
     shared: &[u32],
     progress: &(dyn Fn(R1csLayout, u64, u64) + Sync),
@@ -117,7 +118,7 @@ fn for_each_part(
 ) -> Result<()> {
     let (windows, relation) = (&Windows::cut(r1cs, order)?, &relation());
     windows.share(shared);
-    let (mut output, mut ready, mut done) = (Output { sink, variables: r1cs.wires }, vec![], 0);
+    let (mut output, mut ready, mut done) = (Output { sink, variables: r1cs.wires() }, vec![], 0);
     for wave in windows.all.chunks(rayon::current_num_threads()).chain([&[][..]]) {
         progress(R1csLayout::Quintic, done as u64, order.len() as u64);
         let convert =

@@ -12,7 +12,7 @@ use super::{CELLS, CHECKS_BITS, CONSTANT, FIXED, POWER_CELLS, POWERS, PRODUCT_CE
 use crate::{Row, Rows, Width};
 
 /// The cells of each product.
-const FACTORS: [&[usize]; 4] = [&[0, 1], &[0, 2], &[1, 2], &[0, 1, 2]];
+pub const FACTORS: [&[usize]; 4] = [&[0, 1], &[0, 2], &[1, 2], &[0, 1, 2]];
 
 // What a seating costs.
 const SECOND_COLUMN: u32 = 8;

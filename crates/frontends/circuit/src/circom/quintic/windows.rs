@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use rayon::prelude::*;
 use shardproof_kernels::checkpoint;
 
-use crate::circom::r1cs::{Located, R1cs, Term};
+use crate::circom::{Constraints, Located, Term};
 use crate::kept::{self, Keeper};
 use crate::{
     KeptConstraints, Result,
@@ -20,7 +20,7 @@ const MAX_CONSTRAINTS: usize = 1 << 17;
 pub const MAX_TERMS: usize = 1 << 20;
 
 pub struct Windows<'a> {
-    r1cs: &'a R1cs<'a>,
+    r1cs: &'a dyn Constraints,
     pub all: Vec<&'a [Located]>,
     /// How many windows have each wire.
     users: Vec<AtomicU32>,
@@ -37,12 +37,12 @@ pub struct Window {
 }
 
 impl<'a> Windows<'a> {
-    pub fn cut(r1cs: &'a R1cs<'a>, order: &'a [Located]) -> Result<Self> {
+    pub fn cut(r1cs: &'a dyn Constraints, order: &'a [Located]) -> Result<Self> {
         let (mut all, mut start, mut terms) = (Vec::new(), 0, 0);
         for (at, &constraint) in order.iter().enumerate() {
             checkpoint();
             let (mut own, number, most) = (0, constraint.number, kept::MAX_TERMS);
-            r1cs.wires_of(constraint, |_| own += 1)?;
+            r1cs.wires_of(constraint, &mut |_| own += 1)?;
             ensure!(
                 own <= most,
                 "constraint {number} has {own} terms, and the quintic layout takes {most}: split it, \
@@ -55,7 +55,7 @@ impl<'a> Windows<'a> {
             terms += own;
         }
         all.extend((start < order.len()).then(|| &order[start..]));
-        let users = Vec::from_iter((0..r1cs.wires).map(|_| AtomicU32::new(0)));
+        let users = Vec::from_iter((0..r1cs.wires()).map(|_| AtomicU32::new(0)));
         all.par_iter().try_for_each(|window| {
             let count = |wire: u32| _ = users[wire as usize].fetch_add(1, Relaxed);
             wires(r1cs, window).map(|wires| wires.into_iter().for_each(count))
@@ -83,17 +83,19 @@ impl<'a> Windows<'a> {
             constraints.push(sides);
         }
         let is_private =
-            |&wire: &u32| wire > self.r1cs.public && self.users[wire as usize].load(Relaxed) == 1;
+            |&wire: &u32| wire > self.r1cs.public() && self.users[wire as usize].load(Relaxed) == 1;
         let is_private = wires.iter().map(is_private).collect();
         Ok(Window { constraints, wires, is_private, kept: keeper.finish() })
     }
 }
 
 /// Rising, from the constant.
-fn wires(r1cs: &R1cs, window: &[Located]) -> Result<Vec<u32>> {
+fn wires(r1cs: &dyn Constraints, window: &[Located]) -> Result<Vec<u32>> {
     checkpoint();
     let mut wires = vec![0];
-    window.iter().try_for_each(|&constraint| r1cs.wires_of(constraint, |it| wires.push(it)))?;
+    window
+        .iter()
+        .try_for_each(|&constraint| r1cs.wires_of(constraint, &mut |it| wires.push(it)))?;
     wires.sort_unstable();
     wires.dedup();
     Ok(wires)
