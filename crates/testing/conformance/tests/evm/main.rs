@@ -1,5 +1,6 @@
 //! The suite, against the Solidity verifier on an EVM; the registry; and the example rollups.
 
+mod adapters;
 mod batch;
 mod chain;
 mod committed_rollup;
