@@ -2,6 +2,7 @@
 
 mod lost_bucket;
 mod own_stores;
+mod refused;
 
 use std::fs;
 use std::path::Path;

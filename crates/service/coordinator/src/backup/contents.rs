@@ -6,7 +6,7 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
@@ -17,6 +17,7 @@ use shardproof_protocol::{Id, api::VerdictSummary};
 use shardproof_prover::CutKey;
 use shardproof_store::{Archive, Blobs, Deployment, Error, FORMAT, GIVEN_UP, Worth, part_key};
 
+use super::history::{Entry, History};
 use crate::core::Keep;
 use crate::evidence;
 use crate::keys::{self, SliceRef};
@@ -53,6 +54,8 @@ pub struct Copied {
 pub struct Copier {
     from: Option<Blobs>,
     to: Blobs,
+    /// That of `to`.
+    history: Arc<History>,
     /// What `to` had at the start, if only as a copy that it falls back on.
     present: BTreeSet<String>,
     /// What either says was given up.
@@ -75,7 +78,24 @@ impl Copier {
             accepted.extend(given_up(blobs).await?);
         }
         let ((unarchived, copied, unreadable), format) = (<_>::default(), FORMAT);
-        Ok(Self { from, to, present, accepted, unarchived, deployment, format, copied, unreadable })
+        let history = Arc::new(History::written_at_once(to.clone(), deployment));
+        Ok(Self {
+            from,
+            to,
+            history,
+            present,
+            accepted,
+            unarchived,
+            deployment,
+            format,
+            copied,
+            unreadable,
+        })
+    }
+
+    /// For a restore, which holds back what it writes there.
+    pub fn through(self, history: Arc<History>) -> Self {
+        Self { history, ..self }
     }
 
     /// For records that are later than the backup. What that had given up may have been made again since.
@@ -239,7 +259,8 @@ impl Copier {
     ) -> Result<()> {
         let key = CutKey::from_bytes(key)?;
         if !self.present.contains(&keys::cut(cut)) {
-            self.put(&keys::cut(cut), "key".into()).await?;
+            self.history.mark_cut(keys::cut(cut)).await?;
+            self.count(1, 0);
         }
         let mut inputs: Vec<_> = key.chunks.iter().flat_map(|chunk| chunk.keys()).collect();
         let sources = sources::blobs(id, sources::rows(&key.verifying.relation, key.gates));
@@ -281,7 +302,7 @@ impl Copier {
         let record = key::statement(tenant, statement);
         let other = self.archived(&record).await?.and_then(|bytes| decode(&bytes).ok());
         if self.from.is_some() && other == Some(Stored::NO_PROOF) {
-            self.archive_in(&self.to).replace(&record, &encode(&own)).await?;
+            self.history.put(&record, Entry::Replace(self.format, encode(&own))).await?;
         }
         let proofs = other.into_iter().chain([own]).filter(|it| !matches!(it, Stored::Inline(_)));
         Ok((proofs.map(|it| (statement, it)).collect(), None))
@@ -295,7 +316,7 @@ impl Copier {
     async fn note_spanned(&self, record: &str) -> Result<()> {
         let is_there = self.present.contains(&format!("archive/{record}"));
         if self.from.is_some() && self.format >= 9 && !is_there {
-            self.archive_in(&self.to).add(record, &encode(&Stored::NO_PROOF)).await?;
+            self.history.put(record, Entry::Add(self.format, encode(&Stored::NO_PROOF))).await?;
         }
         Ok(())
     }
@@ -333,6 +354,7 @@ impl Copier {
                 (theirs, format) = (Some(value), format.min(sealed_in.max(8)));
             }
         }
+        let is_in_their_archive = theirs.is_some();
         if ours.is_none() && theirs.is_none() {
             theirs = self.unarchived.get(record).cloned();
         }
@@ -340,7 +362,12 @@ impl Copier {
         match (&ours, &theirs) {
             (None, None) => self.lacks(&name, need),
             (None, Some(value)) => {
-                archive(&self.to).in_format(format).replace(record, value).await?;
+                match is_in_their_archive {
+                    true => self.history.copy(record, format, value).await?,
+                    false => {
+                        self.history.put(record, Entry::Replace(format, value.clone())).await?
+                    }
+                }
                 self.count(2, 2 * value.len());
             }
             (Some(ours), Some(theirs)) => ensure!(

@@ -7,8 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::ensure;
 use shardproof_protocol::SignedReceipt;
-use shardproof_store::{Archive, Blobs, Write};
+use shardproof_store::{Blobs, Write};
 
+use crate::backup::history::History;
 use crate::records::{
     FeedHead, JobRecord, ReceiptRecord, Records, Stage, Stored, VERDICTS_A_PAGE, decode, encode,
     key, put,
@@ -37,14 +38,13 @@ impl CatchUp {
 
     /// `keys` are those of the records.
     pub async fn plan(
-        archive: &Archive,
+        archive: &History,
         blobs: &Blobs,
         records: &Records,
         keys: impl Iterator<Item = &String>,
     ) -> anyhow::Result<Self> {
         let Self { mut floors, mut feed, mut fills, mut losses, .. } = Self::none(records);
-        let circuits =
-            registrations::bring_back(archive, blobs, &records.ledger, &mut losses).await?;
+        let circuits = registrations::bring_back(archive, &records.ledger, &mut losses).await?;
         let jobs = archive.list("job").await?;
         let tenants = jobs.iter().filter_map(|job| numbered(job)?.0.strip_prefix("job/"));
         let mut is_behind = !circuits.is_empty();
@@ -116,7 +116,7 @@ impl CatchUp {
 /// One past the last archived record of a series. A name alone proves nothing, since it may be
 /// damaged. So the last record must be sound, or follow on from a sound one and be there twice.
 async fn end_of(
-    archive: &Archive,
+    archive: &History,
     listed: &BTreeSet<String>,
     key: impl Fn(u64) -> String,
 ) -> anyhow::Result<u64> {
@@ -140,7 +140,7 @@ async fn end_of(
 }
 
 /// A final job must not give way to one that another history has archived under its number.
-async fn check_same_end(archive: &Archive, record: &str, job: &JobRecord) -> anyhow::Result<()> {
+async fn check_same_end(archive: &History, record: &str, job: &JobRecord) -> anyhow::Result<()> {
     let archived: JobRecord = match archive.get(record).await {
         Err(loss) if loss.is_loss() => return Ok(()),
         read => decode(&read?)?,
@@ -162,7 +162,7 @@ fn numbered(record: &str) -> Option<(&str, u64)> {
 }
 
 async fn archived_receipt(
-    archive: &Archive,
+    archive: &History,
     blobs: &Blobs,
     number: u64,
 ) -> anyhow::Result<Option<SignedReceipt>> {

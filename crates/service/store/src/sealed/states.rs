@@ -9,7 +9,7 @@ use super::audit::Audit;
 use super::head::{Check, Head};
 use super::log::Held;
 use super::marks::{Mark, Marks};
-use super::past::{HISTORY, Past, TERMS, has_record, history_of};
+use super::past::{HISTORY, Past, TERMS, history_of};
 use super::{Pairs, REBUILT, WorthOf, format6};
 use crate::Error;
 
@@ -50,6 +50,8 @@ pub(super) struct Choice {
     pub(super) is_in_step: bool,
     /// Whether the bucket has any mark but fences.
     pub(super) was_used: bool,
+    /// The number of the latest such mark, or 0.
+    pub(super) last_used: u64,
     /// Whether they are what is left of a store whose head is lost or old.
     pub(super) is_remains: bool,
 }
@@ -107,21 +109,6 @@ impl State {
             "{ours} and {theirs} may be of two histories of one deployment, as after a rehearsal. \
              Restore the one that you mean to keep, with an empty store in place of the other"
         )))
-    }
-
-    /// Just enough of it to tell its history from another.
-    pub(super) fn lineage(&self) -> Vec<u8> {
-        let past = self.records.iter().filter(|(key, _)| has_record(key) || *key == HISTORY);
-        let lineage = (self.head.last, self.head.next, BTreeMap::from_iter(past));
-        postcard::to_extend(&lineage, Vec::new()).expect("it is plain data")
-    }
-
-    /// Whether neither this state nor the one with that [lineage](Self::lineage) came from the other.
-    pub(super) fn has_parted_from(&self, lineage: &[u8]) -> bool {
-        postcard::from_bytes(lineage).is_ok_and(|(last, next, records)| {
-            let other = Self { head: Head { last, ..Head::at(next) }, records, damage: None };
-            self.follows(&other, ["", ""]).is_err()
-        })
     }
 
     /// Of the metadata store and a backup, with the records of the other.
@@ -193,7 +180,8 @@ pub(super) async fn choose(
         (Some(only), None) | (None, Some(only)) => only,
         (None, None) => {
             let loss = "all that was not archived, since neither store has the records";
-            return Ok(Choice { losses: vec![loss.into()], ..Choice::default() });
+            let last_used = latest.unwrap_or_default().number;
+            return Ok(Choice { losses: vec![loss.into()], last_used, ..Choice::default() });
         }
     };
     let State { head, records, damage } = chosen;
@@ -204,7 +192,11 @@ pub(super) async fn choose(
         choice.salvage(&audit, &others, &rival);
     }
     choice.is_in_step = choice.losses.is_empty() && latest.is_some_and(|it| it >= head.last);
-    Ok(Choice { was_used: latest.is_some(), ..choice })
+    Ok(Choice {
+        was_used: latest.is_some(),
+        last_used: latest.unwrap_or_default().number,
+        ..choice
+    })
 }
 
 fn loss_of(key: &str) -> String {

@@ -15,10 +15,10 @@ use shardproof_store::{Archive, Blobs, StoreConfig};
 use crate::lone::{OnS3, run_on};
 use crate::service::{SMALL, Service, Shape, code, eventually};
 
-const NO_WORKERS: Shape = Shape { workers: 0, ..SMALL };
+pub const NO_WORKERS: Shape = Shape { workers: 0, ..SMALL };
 
 /// The last word of `command` is a folder of the service's.
-async fn run(service: &Service, stores: &StoreConfig, status: i32, command: &str) -> Value {
+pub async fn run(service: &Service, stores: &StoreConfig, status: i32, command: &str) -> Value {
     let (words, folder) = command.rsplit_once(' ').unwrap();
     let folder = service.folder.path(folder);
     let words = Vec::from_iter(words.split(' ').chain([folder.to_str().unwrap(), "--json"]));
@@ -27,7 +27,7 @@ async fn run(service: &Service, stores: &StoreConfig, status: i32, command: &str
     serde_json::from_slice(&output.stdout).unwrap()
 }
 
-fn lose_all_records(service: &Service) {
+pub fn lose_all_records(service: &Service) {
     service.cluster.coordinators[0].process.kill();
     fs::remove_dir_all(service.blob(shardproof_store::MARKS)).unwrap();
     for file in ["metadata.redb", "metadata.copy.redb"] {
@@ -35,7 +35,7 @@ fn lose_all_records(service: &Service) {
     }
 }
 
-fn lose_the_bucket(service: &Service) {
+pub fn lose_the_bucket(service: &Service) {
     service.cluster.coordinators[0].process.kill();
     fs::remove_dir_all(service.blob("")).unwrap();
 }
@@ -275,104 +275,6 @@ async fn a_witness_that_a_restore_gave_up_is_taken_again_before_anybody_misses_i
         let job = service.settled(batch).await;
         assert_eq!((job.state, job.tries), (JobState::Published, tries), "{job:?}");
     }
-}
-
-#[tokio::test]
-async fn what_a_refused_restore_copied_never_passes_for_another_historys_archive() {
-    let service = &Service::start(Shape { flags: "--recent-batches 1", ..NO_WORKERS }).await;
-    let (stores, process) = (&service.stores(), &service.cluster.coordinators[0].process);
-    let lose_both = || {
-        lose_all_records(service);
-        lose_the_bucket(service);
-    };
-    run(service, stores, 0, "backup --out monday").await;
-    for batch in 0..4 {
-        service.alice.skip(batch).await.unwrap();
-    }
-    service.await_archive(&key::job("alice", 2)).await;
-    run(service, stores, 0, "backup --out tuesday").await;
-    lose_both();
-    run(service, stores, 0, "restore --replace --accept-loss --from monday").await;
-    process.restart().unwrap();
-    service.submit(0, 0).await.unwrap();
-    run(service, stores, 0, "backup --out wednesday").await;
-    process.kill();
-    let files = ["metadata.redb", "metadata.copy.redb"].map(|file| service.disk(file));
-    let metadata = files.each_ref().map(|file| fs::read(file).unwrap());
-    lose_both();
-
-    // Each of the later two went on from the first.
-    for day in ["tuesday", "monday", "tuesday"] {
-        run(service, stores, 1, &format!("restore --replace --from {day}")).await;
-    }
-    let right = service.folder.path("wednesday");
-    let restore = ["restore", "--replace", "--accept-loss", "--from", right.to_str().unwrap()];
-    let mixed = run_on(stores, &restore).await;
-    assert!(String::from_utf8_lossy(&mixed.stderr).contains("another history"), "{mixed:?}");
-
-    // The right metadata store turns up, and is restored alone or with the common ancestor.
-    files.iter().zip(metadata).for_each(|(file, bytes)| fs::write(file, bytes).unwrap());
-    let monday = service.folder.path("monday");
-    for from in [&["--from", monday.to_str().unwrap()][..], &[]] {
-        let mixed = run_on(stores, &[&restore[..3], from].concat()).await;
-        assert!(String::from_utf8_lossy(&mixed.stderr).contains("another history"), "{mixed:?}");
-    }
-    files.iter().for_each(|file| fs::remove_file(file).unwrap());
-    lose_the_bucket(service);
-    assert!(run_on(stores, &restore).await.status.success());
-    process.restart().unwrap();
-    service.cluster.fleet.add(vec![Role::Worker]).unwrap();
-    service.proved(0, 0).await;
-}
-
-#[tokio::test]
-async fn a_restore_that_left_a_refused_ones_claim_can_be_run_again() {
-    let service = &Service::start(NO_WORKERS).await;
-    let stores = &service.stores();
-    run(service, stores, 0, "backup --out monday").await;
-    service.submit(0, 0).await.unwrap();
-    run(service, stores, 0, "backup --out tuesday").await;
-    fs::remove_dir_all(service.folder.path("tuesday/_uploads")).unwrap();
-    lose_all_records(service);
-    lose_the_bucket(service);
-    run(service, stores, 1, "restore --replace --from tuesday").await;
-    let (claims, kept) = (service.blob("restoring"), service.folder.path("claims"));
-    fs::rename(&claims, &kept).unwrap();
-    run(service, stores, 0, "restore --replace --accept-loss --from monday").await;
-    drop(fs::remove_dir_all(&claims));
-    fs::rename(&kept, &claims).unwrap();
-    run(service, stores, 0, "restore --replace --accept-loss --from monday").await;
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn a_refused_restores_archive_is_noticed_in_a_bucket_that_is_in_step() {
-    let service = &Service::start(Shape { flags: "--recent-batches 1", ..NO_WORKERS }).await;
-    let (stores, process) = (&service.stores(), &service.cluster.coordinators[0].process);
-    service.alice.skip(0).await.unwrap();
-    process.kill();
-    let monday = service.folder.path("monday");
-    let copied =
-        std::process::Command::new("cp").arg("-a").args([&service.disk("blobs"), &monday]).status();
-    assert!(copied.unwrap().success());
-    process.restart().unwrap();
-    for batch in 1..5 {
-        service.alice.skip(batch).await.unwrap();
-    }
-    service.await_archive(&key::job("alice", 2)).await;
-    service.submit(5, 5).await.unwrap();
-    run(service, stores, 0, "backup --out tuesday").await;
-    fs::remove_dir_all(service.folder.path("tuesday/_uploads")).unwrap();
-    lose_all_records(service);
-    lose_the_bucket(service);
-    fs::remove_file(service.disk("seen-marks")).unwrap();
-    fs::rename(monday, service.disk("blobs")).unwrap();
-
-    run(service, stores, 1, "restore --replace --from tuesday").await;
-    let alone = run_on(stores, &["restore", "--replace", "--json"]).await;
-    assert_ne!(alone.status.code(), Some(2), "{alone:?}");
-    let said = String::from_utf8_lossy(&alone.stdout);
-    assert!(said.contains("the archive is past"), "known issue: it said {said}");
 }
 
 /// The record is as a spanned batch of that statement leaves it.
