@@ -10,6 +10,8 @@
 
 **Cost.** A second loss of the bucket lists the first one's blobs again, and needs `--accept-loss`. Each registration, and each proof that is a blob, takes one more listing.
 
-**Left.** A key that the leader mends by itself, from a cache or a worker, keeps its note until the next backup or registration.
+**Keys that the leader mends.** At first a key that the leader put back by itself, from its cache or from a worker, kept its note until the next backup. Both now go through `Blobs::put_back`, which ends the note.
 
-**Tests.** `what_was_given_up_and_made_again_is_missed_when_it_goes_again`.
+The cut key needed more. A restore that gives it up cannot name its shards, so its note stands for all of them. Ending that note alone would have failed every later backup for shards whose loss was accepted. Keeping it hid the loss of any shard. So each term reviews the notes of each circuit whose cut key it can read: what is sound loses its note, and what is still lost gets one of its own. That also covers a leader that dies between the write and the note, and the notes that the previous release left. It costs each term one listing for each tenant, beside its other work.
+
+**Tests.** `what_was_given_up_and_made_again_is_missed_when_it_goes_again`, `a_key_that_the_leader_mends_from_its_cache_is_missed_when_it_goes_again` and `so_is_a_cut_key_that_has_come_back_and_each_shard_that_it_stood_for`.

@@ -14,9 +14,7 @@ use shardproof_store::{Blobs, Error};
 use shardproof_verifier::{Fr, VerifiedProof};
 
 use crate::{
-    Workshop,
-    backup::contents::has_come_back,
-    keys,
+    Workshop, keys,
     proofs::Proved,
     records::{EntryRecord, Journal, Statement, Stored, copy_of, decode},
     setback::Setback,
@@ -152,7 +150,7 @@ pub(crate) async fn save_proof(
     let (record, saved) = Proved::once_saved(spec, public, proof);
     let stored = Stored::save(&shop.blobs, keys::PROOFS, &record).await?;
     if let Stored::Blob { key, .. } = &stored {
-        has_come_back(&shop.blobs, key).await?;
+        shop.blobs.has_come_back(key).await?;
     }
     Ok(saved(stored))
 }

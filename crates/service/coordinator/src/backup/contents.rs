@@ -529,15 +529,13 @@ impl Copier {
 /// Notes in `blobs` that just these are given up. So one that has come back is missed if it goes again.
 pub async fn give_up(blobs: &Blobs, names: &BTreeSet<String>) -> Result<()> {
     let noted = given_up(blobs).await?;
-    let add =
-        async |name: &String| blobs.put(&format!("{GIVEN_UP}/{name}/{NOTE}"), "".into()).await;
-    each(names.difference(&noted), async |name| Ok(add(name).await?)).await?;
-    each(noted.difference(names), async |name| Ok(has_come_back(blobs, name).await?)).await
+    each(names.difference(&noted), async |name| Ok(note_given_up(blobs, name).await?)).await?;
+    each(noted.difference(names), async |name| Ok(blobs.has_come_back(name).await?)).await
 }
 
-/// Ends the note of a blob that has been stored again, if it has one. Its next loss is a new one.
-pub async fn has_come_back(blobs: &Blobs, name: &str) -> Result<(), Error> {
-    blobs.delete_prefix(&format!("{GIVEN_UP}/{name}")).await
+/// Notes that this one is, and leaves the other notes as they are.
+pub async fn note_given_up(blobs: &Blobs, name: &str) -> Result<(), Error> {
+    blobs.put(&format!("{GIVEN_UP}/{name}/{NOTE}"), "".into()).await
 }
 
 /// The blobs that an operator has given up.

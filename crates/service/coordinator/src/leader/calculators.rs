@@ -5,7 +5,6 @@ use futures::future::try_join_all;
 use shardproof_circuit::Digest;
 
 use super::{Leader, Marked, Result, only, unavailable};
-use crate::backup::contents::has_come_back;
 use crate::{ledger::Ledger, records::CalculatorRecord};
 
 impl Leader {
@@ -44,7 +43,7 @@ impl Leader {
             let copies = known.blobs();
             let mended = try_join_all(copies.iter().map(|key| blobs.ensure(key, wasm.clone())));
             mended.await.map_err(unavailable)?;
-            return has_come_back(blobs, &copies[0]).await.map_err(unavailable).and(Ok(known));
+            return blobs.has_come_back(&copies[0]).await.map_err(unavailable).and(Ok(known));
         }
         let begin = move |l: &mut Ledger, t: &str| l.begin_calculator(t, bytes);
         let upload = self.change_then(tenant, begin, |_, _, id| Ok(id)).await.provisional()?;

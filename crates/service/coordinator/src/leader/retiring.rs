@@ -15,7 +15,7 @@ use tokio::sync::{Notify, RwLock};
 use tokio::time::{sleep, timeout};
 
 use super::{Leader, Result, reads::Read, unavailable};
-use crate::backup::contents::{given_up, has_come_back};
+use crate::backup::contents::given_up;
 use crate::backup::key_hold;
 use crate::evidence::NamedKeys;
 use crate::ledger::{KeysInUse, Ledger, Retired};
@@ -92,7 +92,7 @@ impl Leader {
         if !noted.is_empty() {
             let others = key.chunks.iter().map(|it| it.basis).chain([Digest::of(&key.to_bytes())]);
             for blob in &noted & &(&all | &others.map(keys::key).collect()) {
-                has_come_back(blobs, &blob).await.map_err(unavailable)?;
+                blobs.has_come_back(&blob).await.map_err(unavailable)?;
             }
         }
         for blob in blobs.threatened(all, self.shop.host.wall_clock()).await.map_err(unavailable)? {

@@ -4,7 +4,7 @@ use std::fs;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use serde_json::Value;
+use serde_json::{Value, json};
 use shardproof_coordinator::records::{Stored, encode, key};
 use shardproof_coordinator::{backup, keys, opening::worth};
 use shardproof_lab::cluster::Role;
@@ -193,6 +193,52 @@ async fn what_was_given_up_and_made_again_is_missed_when_it_goes_again() {
         run(service, stores, 1, "restore --replace --from tuesday").await["lacking"][0],
         shard
     );
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_key_that_the_leader_mends_from_its_cache_is_missed_when_it_goes_again() {
+    let site = OnS3::start(NO_WORKERS).await;
+    let (service, blobs) = (&site.service, site.config.open().await.unwrap().1);
+    let digest = service.cut_key().await.chunks[0].shard;
+    let (shard, process) = (keys::key(digest), &site.coordinator().process);
+    // The client's slicing reads each shard through the leader.
+    service.submit(0, 0).await.unwrap();
+    blobs.delete(&shard).await.unwrap();
+    run(service, &site.config, 1, "backup --out monday").await;
+    process.kill();
+    run(service, &site.config, 0, "restore --accept-loss --from monday").await;
+    assert!(blobs.is_given_up(&shard).await);
+    process.restart().unwrap();
+    service.cluster.fleet.add(vec![Role::Worker]).unwrap();
+    service.proved(0, 0).await;
+    eventually("the note ends", async || !blobs.is_given_up(&shard).await).await;
+
+    blobs.get(&shard, digest).await.unwrap();
+    blobs.delete(&shard).await.unwrap();
+    assert_eq!(run(service, &site.config, 1, "backup --out tuesday").await["lacking"][0], shard);
+}
+
+#[tokio::test]
+async fn so_is_a_cut_key_that_has_come_back_and_each_shard_that_it_stood_for() {
+    let service = &Service::start(NO_WORKERS).await;
+    let (stores, blobs) = (&service.stores(), Blobs::in_folder(service.blob("")).unwrap());
+    let key = service.cut_key().await;
+    let cut = keys::key(shardproof_circuit::Digest::of(&key.to_bytes()));
+    let [kept, lost] = [0, 1].map(|chunk| keys::key(key.chunks[chunk].shard));
+    let remove = |name: &str| fs::remove_file(service.blob(name)).unwrap();
+    service.cluster.coordinators[0].process.kill();
+    [&cut, &format!("{cut}.copy"), &lost].into_iter().for_each(|name| remove(name));
+    run(service, stores, 1, "backup --out monday").await;
+    run(service, stores, 0, "restore --accept-loss --from monday").await;
+    assert!(blobs.is_given_up(&cut).await);
+
+    // As a leader on S3 does from its cache.
+    fs::write(service.blob(&cut), key.to_bytes()).unwrap();
+    service.cluster.coordinators[0].process.restart().unwrap();
+    eventually("the note ends", async || !blobs.is_given_up(&cut).await).await;
+    remove(&kept);
+    let report = run(service, stores, 1, "backup --out tuesday").await;
+    assert_eq!([&report["lacking"], &report["given_up"]], [&json!([kept]), &json!([lost])]);
 }
 
 #[tokio::test]

@@ -9,7 +9,6 @@ use shardproof_protocol::api::{JobStatus, LatestSpan, spans_of};
 use shardproof_store::{Blobs, Error};
 
 use super::{Leader, Result, unavailable};
-use crate::backup::contents::has_come_back;
 use crate::keys::{self, SliceRef};
 use crate::records::{Cause, Manifest, Statement, Stored};
 use crate::setback::Setback;
@@ -165,6 +164,5 @@ async fn repack(blobs: &Blobs, key: &str, slices: Vec<(SliceRef, String)>) -> an
         pack.resize(pack.len().max(start + slice.len()), 0);
         pack[start..][..slice.len()].copy_from_slice(&slice);
     }
-    blobs.put(key, pack.into()).await?;
-    Ok(has_come_back(blobs, key).await?)
+    Ok(blobs.put_back(key, pack.into()).await?)
 }
