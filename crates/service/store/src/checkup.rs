@@ -7,6 +7,7 @@ use std::time::{Duration, Instant, SystemTime};
 use bytes::Bytes;
 use tokio::time::{sleep, timeout};
 
+use crate::metadata::{Etcd, Metadata};
 use crate::sealed::describe_owner;
 use crate::{Blobs, Error, StoreConfig, config};
 
@@ -28,8 +29,8 @@ pub type Finding = (String, Result<String, Error>);
 pub async fn check_up(config: &StoreConfig) -> Result<Vec<Finding>, Error> {
     let (blobs, mut findings) = (config.open().await?.1, Vec::new());
     for url in &config.etcd {
-        let alone = StoreConfig { etcd: vec![url.clone()], ..config.clone() }.open().await?.0;
-        findings.push((format!("etcd {url}"), timed(alone.leader()).await));
+        let alone = Etcd::new(&StoreConfig { etcd: vec![url.clone()], ..config.clone() })?;
+        findings.push((format!("etcd {url}"), member_of_etcd(&alone).await));
     }
     for url in &config.s3 {
         let alone = StoreConfig { s3: vec![url.clone()], ..config.clone() }.open().await?.1;
@@ -56,6 +57,11 @@ pub async fn check_up(config: &StoreConfig) -> Result<Vec<Finding>, Error> {
     findings.push(("deletes".into(), deletes(blobs, folder).await));
     findings.push(("owner".into(), describe_owner(blobs).await));
     Ok(findings)
+}
+
+async fn member_of_etcd(alone: &Etcd) -> Result<String, Error> {
+    let answered = timed(alone.leader()).await?;
+    Ok(format!("version {}, {answered}", alone.check_release().await?))
 }
 
 async fn timed<T>(request: impl Future<Output = Result<T, Error>>) -> Result<String, Error> {

@@ -195,3 +195,17 @@ async fn a_store_that_takes_no_large_blob_admits_tenants_again_beside_live_jobs(
         assert_eq!(cells[0].is_short_of_room(), is_short, "{mib} MiB");
     }
 }
+
+#[tokio::test]
+async fn a_blob_that_is_too_large_for_s3_is_refused_for_good() {
+    let (bucket, leaders) = start(64, (400, "EntityTooLarge"), 1).await;
+    let (blobs, size) = (&leaders[0], (5 << 30) + 1);
+    // These zeros take no memory until they are read.
+    let refusal = blobs.put("keys/large", vec![0; size].into()).await.unwrap_err();
+    assert!(matches!(&refusal, Error::Invalid(why) if why.contains("5 GiB")), "{refusal}");
+    assert_eq!(blobs.presign_put("keys/large", size as u64, Duration::from_secs(1)).await, None);
+
+    let refusal = blobs.put("keys/cursed", "a store may have a lower limit".into()).await;
+    assert!(matches!(refusal, Err(Error::Invalid(_))), "{refusal:?}");
+    assert!(!bucket.lock().unwrap().sizes.contains_key("keys/large"));
+}

@@ -57,6 +57,8 @@ pub use usage::Usage;
 const DELETES_AT_ONCE: usize = 32;
 /// The names that S3 gives for one request.
 const PAGE: usize = 1000;
+/// Amazon's S3 takes no more in one request, and we make no multipart upload.
+const LARGEST_ON_S3: u64 = 5 << 30;
 
 type Objects = Arc<dyn ObjectStore>;
 
@@ -189,6 +191,12 @@ impl Blobs {
     /// They replace any other bytes under this key.
     #[crate::boxed]
     pub async fn put(&self, key: &str, bytes: Bytes) -> Result<(), Error> {
+        if self.s3().is_some() && bytes.len() as u64 + copies::overhead(key) > LARGEST_ON_S3 {
+            let size = bytes.len();
+            return Err(Error::Invalid(format!(
+                "{key} has {size} bytes, and S3 takes at most 5 GiB"
+            )));
+        }
         // The copy comes first, so that whoever finds the blob can rely on both.
         if self.is_mirrored(key) {
             self.write(&copy_key(key), bytes.clone()).await?;
@@ -292,7 +300,7 @@ impl Blobs {
     #[crate::boxed]
     pub async fn presign_put(&self, key: &str, bytes: u64, ttl: Duration) -> Option<String> {
         self.s3()
-            .filter(|_| !self.is_short_of_room())?
+            .filter(|_| !self.is_short_of_room() && bytes <= LARGEST_ON_S3)?
             .presign_put(&parse(key).ok()?, bytes, ttl)
             .await
             .ok()

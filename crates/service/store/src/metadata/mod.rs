@@ -60,7 +60,8 @@ pub trait Metadata: Send + Sync {
         Ok(Vec::new())
     }
 
-    /// A standby's offer to lead, which the leader reads as the notice of that name.
+    /// A standby's offer to lead, which the leader reads as the notice of that name. As with a
+    /// [post](Term::post), one that arrives late replaces no newer notice.
     async fn bid(&self, _name: &str, _offer: Vec<u8>) -> Result<(), Error> {
         Ok(())
     }

@@ -25,9 +25,15 @@ pub struct Lone {
 impl Lone {
     /// Its data is in `dir/etcd`, which may hold a restored snapshot.
     pub async fn etcd(dir: &Path) -> Result<Self> {
+        Self::etcd_with(dir, &[]).await
+    }
+
+    /// The same, with more of etcd's options.
+    pub async fn etcd_with(dir: &Path, options: &[&str]) -> Result<Self> {
         let (address, peers) = (free_address()?, free_address()?);
         let launch = Launch::new("etcd", dir.join("logs/etcd.log"))
             .args(["--unsafe-no-fsync", "--heartbeat-interval", "10", "--election-timeout", "100"])
+            .args(options)
             .flag("--data-dir", dir.join("etcd"))
             .flag("--listen-client-urls", format!("http://{address}"))
             .flag("--advertise-client-urls", format!("http://{address}"))

@@ -65,6 +65,25 @@ async fn requests_that_arrive_again_much_later_change_nothing() {
 }
 
 #[tokio::test]
+async fn a_notice_that_arrives_again_much_later_replaces_no_newer_one() {
+    let (_dir, stores) = cluster().await;
+    let (tap, config) = Tap::before(stores.etcd[0].address(), stores.config()).await;
+    let metadata = config.open().await.unwrap().0;
+    let term = metadata.lead("a").await.unwrap();
+    let mut sent = Vec::new();
+    for value in ["first", "second"] {
+        term.post("posted", value.into()).await.unwrap();
+        metadata.bid("bid", value.into()).await.unwrap();
+        term.commit(vec![put("k", value)]).await.unwrap();
+        sent.push(tap.sent.lock().unwrap().clone());
+    }
+    replay(&sent[0], stores.etcd[0].address()).await;
+    for name in ["posted", "bid"] {
+        assert_eq!(metadata.notice(name).await.unwrap(), b"second", "{name}");
+    }
+}
+
+#[tokio::test]
 async fn a_commit_whose_answer_is_lost_succeeds_once() {
     let (_dir, stores) = cluster().await;
     let (tap, config) = Tap::before(stores.etcd[0].address(), stores.config()).await;

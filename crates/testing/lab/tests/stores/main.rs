@@ -2,6 +2,7 @@
 
 mod blobs;
 mod damage;
+mod etcd;
 mod faults;
 mod fencing;
 mod load;

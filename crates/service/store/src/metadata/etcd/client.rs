@@ -8,7 +8,7 @@ use tonic::codegen::http::uri::PathAndQuery;
 use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint, Identity};
 use tonic::{Code, Status};
 
-use super::wire::{AlarmCall, Alarms, Compaction, Op, Outcome, Range, Txn};
+use super::wire::{AlarmCall, Alarms, Compaction, MemberStatus, Op, Outcome, Range, Txn};
 use crate::members::{Members, Patience};
 use crate::{Error, StoreConfig, config};
 
@@ -16,6 +16,7 @@ const TXN: &str = "/etcdserverpb.KV/Txn";
 const COMPACT: &str = "/etcdserverpb.KV/Compact";
 const DEFRAGMENT: &str = "/etcdserverpb.Maintenance/Defragment";
 const ALARM: &str = "/etcdserverpb.Maintenance/Alarm";
+const STATUS: &str = "/etcdserverpb.Maintenance/Status";
 /// For a read whose result does not matter.
 const ANY_KEY: &str = "shardproof/leader";
 const LONGEST_DEFRAGMENTATION: Duration = Duration::from_secs(60);
@@ -52,7 +53,13 @@ impl Client {
     }
 
     pub(super) async fn compact(&self, revision: i64) -> Result<(), Error> {
-        self.0.any(PATIENCE, |channel| call(channel, COMPACT, Compaction { revision })).await
+        let request = Compaction { revision, physical: false };
+        self.0.any(PATIENCE, |channel| call(channel, COMPACT, request.clone())).await
+    }
+
+    pub(super) async fn version(&self) -> Result<String, Error> {
+        let status = self.0.any(PATIENCE, |channel| call::<_, MemberStatus>(channel, STATUS, ()));
+        Ok(status.await?.version)
     }
 
     /// Once etcd has reached its quota it takes no write, not even an election's, until its history
@@ -60,10 +67,12 @@ impl Client {
     /// raises the alarm again.
     pub(super) async fn make_room(&self) -> Result<(), Error> {
         let look = Txn { then: vec![Op::get(ANY_KEY)], ..Txn::default() };
-        // This fails if it was done before.
-        drop(self.compact(self.txn(look).await?.header.revision).await);
+        let request =
+            Compaction { revision: self.txn(look).await?.header.revision, physical: true };
         for channel in &self.1 {
-            let shrunk = call::<(), ()>(channel.clone(), DEFRAGMENT, ());
+            // Each member drops the history by itself. All but the first say that it was done before.
+            let compacted = call::<_, ()>(channel.clone(), COMPACT, request.clone());
+            let shrunk = compacted.then(|_| call::<(), ()>(channel.clone(), DEFRAGMENT, ()));
             drop(tokio::time::timeout(LONGEST_DEFRAGMENTATION, shrunk).await);
         }
         let ask = |action, member, kind| {

@@ -6,6 +6,8 @@
 //! takeover has replaced.
 
 mod client;
+mod notices;
+mod release;
 mod term;
 mod vigil;
 mod wire;
@@ -86,6 +88,12 @@ impl Etcd {
     pub(crate) fn new(config: &StoreConfig) -> Result<Self, Error> {
         let (client, keys) = (Client::new(config)?.into(), Keys::under(&config.prefix()).into());
         Ok(Self { client, keys, deference: <_>::default() })
+    }
+
+    /// The version of whichever member answers, unless that is too old.
+    pub(crate) async fn check_release(&self) -> Result<String, Error> {
+        let version = self.client.version().await?;
+        release::check(&version).and(Ok(version))
     }
 
     /// The epoch, if the claim has won. Winning is always learnt by reading, since the answer to
@@ -193,8 +201,7 @@ impl Metadata for Etcd {
     }
 
     async fn bid(&self, name: &str, offer: Vec<u8>) -> Result<(), Error> {
-        let then = vec![Op::put(&self.keys.notice(name), offer)];
-        self.client.txn(Txn { then, ..Txn::default() }).await.map(drop)
+        notices::replace(&self.keys.notice(name), offer, |txn| self.client.txn(txn)).await
     }
 
     fn defer(&self, by: Duration) {
