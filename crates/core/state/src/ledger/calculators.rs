@@ -20,6 +20,14 @@ impl Ledger {
         })
     }
 
+    /// Every tenant's, each with that tenant's name.
+    pub fn calculators(&self) -> Vec<(String, CalculatorRecord)> {
+        let all = self.tenants.iter().flat_map(|(name, tenant)| {
+            tenant.calculators.values().map(move |&record| (name.clone(), record))
+        });
+        all.collect()
+    }
+
     /// Refuses a new batch that no upload would be opened for, before its witnesses are calculated.
     pub fn may_calculate(&self, tenant: &str, batch: u64) -> Result<(), ApiError> {
         self.check_window(tenant, batch)?;

@@ -3,7 +3,7 @@
 //! A calculator may use all its fuel, so no tenant waits for another's threads. The operating
 //! system shares the cores among them, at a priority below that of the leader's own work.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::HashMap;
 use std::num::NonZero;
 use std::pin::pin;
 use std::sync::{Arc, Mutex};
@@ -19,6 +19,7 @@ use shardproof_slicing::blocking;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 use super::bad_request;
+use super::compiled::{Compiled, Purpose};
 use super::pilots::Pilots;
 use super::rooms::{FIRST_TURN, Lease, Rooms};
 
@@ -26,12 +27,10 @@ use super::rooms::{FIRST_TURN, Lease, Rooms};
 const RESERVED_BYTES: u64 = 512 << 20;
 /// Of CPU. circom's code takes about two for each megabyte.
 const COMPILING_SECONDS: u64 = 600;
-/// For the calculators that stay compiled.
-const KEPT_BYTES: u64 = 1536 << 20;
-const KEPT: usize = 256;
 
 pub struct Calculators {
     pub pilots: Pilots,
+    pub kept: Compiled,
     threads: usize,
     /// One tenant may take half of them.
     rooms: Rooms,
@@ -39,8 +38,6 @@ pub struct Calculators {
     /// The reserves in use add up to one more share.
     reserves: Arc<Semaphore>,
     shares: Mutex<HashMap<String, Arc<Share>>>,
-    /// The one that was used last is at the back.
-    compiled: Mutex<VecDeque<Compiled>>,
 }
 
 struct Share {
@@ -50,12 +47,6 @@ struct Share {
     memory: Arc<Semaphore>,
     reserved: Arc<Semaphore>,
     compiling: Arc<tokio::sync::Mutex<()>>,
-}
-
-struct Compiled {
-    tenant: String,
-    digest: Digest,
-    calculator: Caged,
 }
 
 /// Witnesses, which count against their tenant until this is dropped.
@@ -88,7 +79,7 @@ impl Calculators {
             )
             .into(),
             shares: Mutex::default(),
-            compiled: Mutex::default(),
+            kept: Compiled::default(),
         })
     }
 
@@ -99,18 +90,29 @@ impl Calculators {
         digest: Digest,
         wasm: impl Future<Output = Result<Bytes, ApiError>>,
     ) -> Result<Caged, ApiError> {
-        if let Some(known) = self.known(tenant, digest) {
+        self.compiled_for(Purpose::Call, tenant, digest, wasm).await
+    }
+
+    /// The same, for a call or for a later term.
+    pub async fn compiled_for(
+        self: &Arc<Self>,
+        purpose: Purpose,
+        tenant: &str,
+        digest: Digest,
+        wasm: impl Future<Output = Result<Bytes, ApiError>>,
+    ) -> Result<Caged, ApiError> {
+        if let Some(known) = self.kept.find(purpose, tenant, digest) {
             return Ok(known);
         }
         let turn = self.share(tenant).compiling.clone().lock_owned().await;
-        if let Some(known) = self.known(tenant, digest) {
+        if let Some(known) = self.kept.find(purpose, tenant, digest) {
             return Ok(known);
         }
         let (this, tenant, wasm) = (self.clone(), tenant.to_owned(), wasm.await?);
         // The caller may leave and come again, so a task of its own keeps the result.
         let compiling = tokio::spawn(async move {
             let (_turn, calculator) = (turn, this.compile(&tenant, wasm).await?);
-            this.keep(Compiled { tenant, digest, calculator: calculator.clone() });
+            this.kept.keep(purpose, &tenant, digest, calculator.clone());
             Ok(calculator)
         });
         compiling.await.map_err(|error| refusal(Error::Interrupted(error.to_string())))?
@@ -250,23 +252,6 @@ impl Calculators {
             .entry(tenant.into())
             .or_insert_with(new)
             .clone()
-    }
-
-    fn known(&self, tenant: &str, digest: Digest) -> Option<Caged> {
-        let mut all = self.compiled.lock().expect("no holder panics");
-        let at = all.iter().position(|it| it.digest == digest && it.tenant == tenant)?;
-        let used = all.remove(at)?;
-        all.push_back(used);
-        all.back().map(|it| it.calculator.clone())
-    }
-
-    fn keep(&self, new: Compiled) {
-        let mut all = self.compiled.lock().expect("no holder panics");
-        all.push_back(new);
-        let bytes = |it: &Compiled| it.calculator.compiled_bytes();
-        while all.len() > KEPT || all.iter().map(bytes).sum::<u64>() > KEPT_BYTES {
-            all.pop_front();
-        }
     }
 }
 

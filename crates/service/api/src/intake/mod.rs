@@ -6,6 +6,7 @@
 
 mod allowance;
 mod calculators;
+mod compiled;
 mod errands;
 mod incoming;
 mod inputs;
@@ -27,6 +28,7 @@ mod submission;
 mod unseen;
 mod unstated;
 mod upload;
+mod warming;
 mod window;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -138,9 +140,14 @@ impl Intake {
         }
     }
 
+    /// Keeps what is held between calls to what the next calls will need.
+    pub async fn collect(&self) -> Infallible {
+        futures::future::join(self.forget_uploads(), self.keep_warm()).await.0
+    }
+
     /// Forgets uploads that have ended, or that nobody has touched for a while, which deletes their
     /// spool files.
-    pub async fn collect(&self) -> Infallible {
+    async fn forget_uploads(&self) -> Infallible {
         loop {
             tokio::time::sleep(Duration::from_secs(1)).await;
             let ended = self.ended().await.unwrap_or_default();

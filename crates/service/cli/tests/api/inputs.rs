@@ -12,6 +12,7 @@ use shardproof_verifier::{Fr, Proof, parse_public, verify};
 
 use crate::bad_input::r1cs;
 use crate::imitation::{summing, summing_with};
+use crate::lone::log;
 use crate::service::{OURS, SMALL, Service, Shape, by, eventually};
 
 const TERMS: u32 = 100;
@@ -164,6 +165,26 @@ async fn a_calculator_outlives_its_leader_and_damage_and_is_backed_up_until_it_i
     service.folder.run(0, "restore --dir restored --from backup --rehearsal");
     let restored = calculators(service.folder.path("restored"));
     assert!(restored.iter().map(|it| fs::read(it).unwrap()).eq(vec![another_calculator(); 2]));
+}
+
+#[tokio::test]
+async fn a_standby_has_compiled_each_tenants_calculator_before_it_leads() {
+    let service = Service::start(Shape { coordinators: 2, ..SMALL }).await;
+    let (leader, all) = (service.cluster.leader().await.unwrap(), &service.cluster.coordinators);
+    let standby = all.iter().find(|it| it.api != leader.api).unwrap();
+    let mut circuits = Vec::new();
+    for who in ["bob", "alice"] {
+        circuits.push(service.register_sum(who).await);
+        let rounds = || log(standby).matches("has compiled the calculators").count();
+        eventually("it compiles", async || rounds() == circuits.len()).await;
+    }
+
+    // With no file, the new leader could compile nothing.
+    let blobs = service.stores().open().await.unwrap().1;
+    blobs.delete_prefix(shardproof_coordinator::keys::UPLOADS).await.unwrap();
+    leader.process.kill();
+    service.send(circuits[1], 0, &json!([input(1)]), Slicing::Coordinator).await;
+    assert_eq!(service.settled(0).await.state, JobState::Published);
 }
 
 #[tokio::test]
