@@ -34,6 +34,7 @@ fn main() {
     seed("key", honest.cut.key.verifying.to_bytes());
     seed("wtns", honest.witness.to_bytes());
     seed("r1cs", r1cs());
+    seed("gnark", include_bytes!("../../tests/gnark/drawn.ccs").into());
     steps();
     session();
     files();

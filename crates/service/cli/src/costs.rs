@@ -1,13 +1,17 @@
 //! What several commands say of a key's cost on a chain.
 
-use shardproof_circuit::R1csLayout;
+use shardproof_circuit::{R1csLayout, tables};
 use shardproof_noir::Form;
 use shardproof_prover::choose_stacking;
 use shardproof_verifier::{ContractForm, G1Affine, Relation, VerifyingKey};
 
 /// As `--layout` has it, or "custom".
 pub fn layout_name(relation: &Relation) -> &'static str {
-    let other = if Form::of(relation) == Form::Lookups { "lookups" } else { "custom" };
+    let other = match Form::of(relation) {
+        Form::Lookups => "lookups",
+        Form::R1cs if *relation == *tables::RELATION => "tables",
+        Form::R1cs => "custom",
+    };
     R1csLayout::of(relation).map_or(other, R1csLayout::name)
 }
 
@@ -20,7 +24,7 @@ pub fn describe_gas(key: &VerifyingKey, witnesses: u16) -> String {
     };
     let (name, own) = (layout_name(&key.relation), gas(key));
     let text = format!("the layout is `{name}`, and a proof takes about {own} gas");
-    if matches!(name, "plain" | "custom") {
+    if matches!(name, "plain" | "tables" | "custom") {
         return text;
     }
     let relation = Relation::plain();

@@ -1,9 +1,10 @@
-//! The layout of a .r1cs file.
+//! The layout of a .r1cs file, or of one of gnark's systems.
 
 use std::path::Path;
 
 use anyhow::{Context, Result};
 use shardproof_circuit::{Circuit, Conversion, R1csChoice, R1csLayout};
+use shardproof_gnark::System;
 use shardproof_noir::Form;
 use shardproof_prover::{Scheme, key_conversion};
 use shardproof_verifier::MAX_STACKED_WITNESSES;
@@ -12,7 +13,7 @@ use crate::progress;
 
 #[derive(clap::Args)]
 pub struct LayoutOptions {
-    /// The layout of a .r1cs file or a Noir program. `shardproof inspect` compares them [default: the cheapest in CPU and gas].
+    /// The layout of a .r1cs file, a Noir program or a system of gnark. `shardproof inspect` compares them [default: the cheapest in CPU and gas].
     #[arg(long)]
     layout: Option<Layout>,
     /// The most witnesses that a proof will have. Under powers of tau each gets a slot of its own, as
@@ -74,6 +75,11 @@ impl LayoutOptions {
     }
 }
 
+/// A file that cannot be read is left to whoever opens it next.
+pub fn is_gnarks(path: &Path) -> bool {
+    path.is_file() && System::is_at(path).unwrap_or(false)
+}
+
 /// Opens a circuit's file, with a bar if it has to be converted.
 pub fn open<'a>(path: &Path, how: impl Into<Conversion<'a>>) -> Result<Circuit> {
     with_bar(path, how.into(), |how| Circuit::open_with(path, how))
@@ -95,5 +101,10 @@ fn with_bar(
         bar.set_position(done);
         bar.set_message(layout.name());
     };
-    read(Conversion { progress, ..how }).with_context(|| format!("cannot read {}", path.display()))
+    let how = Conversion { progress, ..how };
+    let circuit = match is_gnarks(path) {
+        true => System::open(path).and_then(|system| system.import()?.circuit(how)),
+        false => read(how),
+    };
+    circuit.with_context(|| format!("cannot read {}", path.display()))
 }

@@ -8,6 +8,7 @@ mod config;
 mod costs;
 mod feed;
 mod files;
+mod foreign;
 mod layout;
 mod logging;
 mod noir;

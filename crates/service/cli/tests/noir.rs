@@ -1,6 +1,8 @@
 //! The commands on programs that Noir's own compiler makes of `tests/noir/`.
 
 mod common;
+#[path = "common/says.rs"]
+mod says;
 
 use std::fs;
 use std::path::Path;
@@ -43,17 +45,6 @@ impl Folder {
     fn write_inputs(&self, changes: &[(&str, &str)]) {
         let text = changes.iter().fold(INPUTS.to_owned(), |text, it| text.replacen(it.0, it.1, 1));
         fs::write(self.path("Prover.toml"), text).unwrap();
-    }
-
-    /// The command must exit with `status`, and say these things in this order.
-    #[track_caller]
-    fn says(&self, status: i32, args: &str, parts: &[&str]) {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_shardproof"));
-        let output = command.args(args.split(' ')).current_dir(&self.0).output().unwrap();
-        let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
-        assert_eq!(output.status.code(), Some(status), "{said}");
-        let rest = parts.iter().try_fold(&said[..], |rest, part| Some(rest.split_once(part)?.1));
-        assert!(rest.is_some(), "{parts:?} are not in {said}");
     }
 }
 

@@ -11,7 +11,7 @@ use crate::output::{Outcome, Output};
 /// Convert a .r1cs file to one of our circuit files. `keygen` and `register` do that themselves.
 #[derive(clap::Args)]
 pub struct Args {
-    /// A .r1cs file from circom, or a compiled Noir program.
+    /// A .r1cs file from circom, a compiled Noir program, or a constraint system of gnark.
     #[arg(long)]
     circuit: PathBuf,
     #[command(flatten)]

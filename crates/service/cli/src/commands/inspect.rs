@@ -3,7 +3,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
-use shardproof_circuit::{Circuit, R1csChoice, R1csLayout, Witness};
+use shardproof_circuit::{Circuit, R1csChoice, R1csLayout, Witness, tables};
 use shardproof_noir::Form;
 use shardproof_prover::{Forecast, Scheme, choose_stacking, log_rows, log_slots, narrowed};
 use shardproof_verifier::opening::{OpeningKey, powers};
@@ -12,15 +12,16 @@ use shardproof_verifier::{
 };
 
 use crate::costs::{deployment, layout_name};
+use crate::foreign::{self, Rejected};
 use crate::layout::{self, LayoutOptions};
-use crate::noir::{self, Rejected};
+use crate::noir;
 use crate::output::{Outcome, Output};
 use crate::size;
 
 /// Say what a circuit will cost, before any setup or key exists.
 #[derive(clap::Args)]
 pub struct Args {
-    /// A .r1cs file from circom, a compiled Noir program, or one of our circuit files.
+    /// A .r1cs file from circom, a compiled Noir program, a constraint system of gnark, or one of our circuit files.
     #[arg(long)]
     circuit: PathBuf,
     #[command(flatten)]
@@ -48,7 +49,7 @@ struct Report {
     witness_bytes: u64,
     #[serde(flatten)]
     chosen: Costs,
-    /// Empty unless the file is a .r1cs or a Noir program.
+    /// Empty if the file has only one layout.
     other_layouts: Vec<Costs>,
 }
 
@@ -103,15 +104,20 @@ fn survey(args: &Args, form: Option<Form>) -> Result<Result<(Circuit, Vec<Costs>
     };
     let mut file = args.circuit.clone();
     let lowered = noir::lower(&mut file, form)?;
-    let mut sample = args.witness.as_ref().filter(|_| lowered.is_none()).map(open).transpose()?;
+    let is_foreign = lowered.is_some() || layout::is_gnarks(&file);
+    let mut sample = args.witness.as_ref().filter(|_| !is_foreign).map(open).transpose()?;
     let circuit = layout::open(&file, args.layout.conversion_under(args.scheme))?;
-    if lowered.is_some() && args.witness.is_some() {
-        match noir::witnesses(&args.circuit, circuit.relation(), args.witness.as_slice(), Ok)? {
+    if is_foreign && args.witness.is_some() {
+        let takes = (circuit.relation(), circuit.witness_len());
+        match foreign::witnesses(Some(&args.circuit), takes, args.witness.as_slice(), Ok)? {
             Ok(mut only) => sample = only.pop(),
             Err(rejected) => return Ok(Err(rejected)),
         }
     }
     let mut all = vec![Costs::of(&circuit, sample.as_ref(), args)?];
+    if *circuit.relation() == *tables::RELATION {
+        return Ok(Ok((circuit, all)));
+    }
     for layout in R1csLayout::ALL.into_iter().filter(|it| it.relation() != *circuit.relation()) {
         let choice = R1csChoice::Given(layout);
         let other = match layout::open(&file, choice) {

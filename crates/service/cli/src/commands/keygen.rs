@@ -18,7 +18,7 @@ pub struct Args {
     /// A setup at least as large as the circuit, and best --witnesses times that.
     #[arg(long)]
     srs: PathBuf,
-    /// A .r1cs file from circom, a compiled Noir program, or a generated circuit.
+    /// A .r1cs file from circom, a compiled Noir program, a constraint system of gnark, or a generated circuit.
     #[arg(long)]
     circuit: PathBuf,
     #[command(flatten)]

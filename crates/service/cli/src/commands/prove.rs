@@ -10,7 +10,7 @@ use shardproof_verifier::format_public;
 use crate::output::{Outcome, Output};
 use crate::service::default_cache;
 use crate::symbols::SymbolsOption;
-use crate::{files, noir, progress, size};
+use crate::{files, foreign, progress, size};
 
 /// Small enough for every thread to hold a chunk, and large enough for an MSM to be efficient.
 const DEFAULT_LOG_CHUNK: u8 = 16;
@@ -21,7 +21,7 @@ pub struct Args {
     /// The folder that keygen wrote.
     #[arg(long)]
     keys: PathBuf,
-    /// A .wtns file. Give as many as the key takes, in the order of their statements.
+    /// A .wtns file, or a solved witness of gnark. Give as many as the key takes, in the order of their statements.
     #[arg(long, required_unless_present = "input")]
     witness: Vec<PathBuf>,
     /// In place of --witness: circom's input.json, or a folder of such files.
@@ -32,7 +32,7 @@ pub struct Args {
     #[arg(long, requires = "input", group = "maker")]
     calculator: Option<PathBuf>,
     /// The .json file of `nargo compile`. Each --witness is then a .gz file of `nargo execute`, and
-    /// each --input a Prover.toml.
+    /// each --input a Prover.toml. Or gnark's constraint system, which is needed if it has a challenge.
     #[arg(long, group = "maker")]
     program: Option<PathBuf>,
     /// Where compiled calculators are kept [default: ~/.cache/shardproof].
@@ -67,10 +67,11 @@ pub fn run(mut args: Args, output: Output) -> Result<Outcome> {
         let checked = Witness::open(path).and_then(|it| it.check_values().and(Ok(it)));
         checked.with_context(|| format!("cannot read {}", path.display()))
     };
-    let witnesses = if let Some(program) = &args.program {
+    let witnesses = if foreign::are_given(args.program.as_deref(), &args.witness)? {
         args.witness.append(&mut args.input);
         keys.layout(args.witness.len())?;
-        match noir::witnesses(program, &keys.verifying.relation, &args.witness, Ok)? {
+        let takes = (&keys.verifying.relation, keys.circuit.witness_len());
+        match foreign::witnesses(args.program.as_deref(), takes, &args.witness, Ok)? {
             Ok(witnesses) => witnesses,
             Err(rejected) => return rejected.report(output),
         }
@@ -88,7 +89,6 @@ pub fn run(mut args: Args, output: Output) -> Result<Outcome> {
             witnesses => witnesses?,
         }
     } else {
-        noir::check_unneeded(&args.witness)?;
         args.witness.iter().map(open).collect::<Result<_>>()?
     };
     let (layout, largest) = keys.layout(witnesses.len())?;

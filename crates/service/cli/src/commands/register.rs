@@ -16,7 +16,7 @@ use crate::{files, noir, progress, service::Service, size};
 /// Register a circuit with a service, wait for its keys, fetch its shards, and print its id.
 #[derive(clap::Args)]
 pub struct Args {
-    /// A .r1cs file, a compiled Noir program or a generated circuit.
+    /// A .r1cs file, a compiled Noir program, a constraint system of gnark, or a generated circuit.
     #[arg(long)]
     circuit: PathBuf,
     /// Gates a chunk, a power of two. Each size has its own id, and all have one verifying key

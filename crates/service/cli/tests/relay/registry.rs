@@ -1,5 +1,7 @@
 //! Posting to contracts/Registry.sol.
 
+mod gnark;
+
 use std::fs;
 
 use serde_json::{Value, json};

@@ -3,6 +3,7 @@
 //! The service converts a .r1cs file in the default way. Any other choice is made here, so that a
 //! circuit's id still tells its verifying key. A contract may be deployed for that key, so a command
 //! that is repeated sends what it sent before. If the records do not show what that was, it is refused.
+//! gnark's files are always converted here.
 
 use std::path::Path;
 
@@ -33,7 +34,7 @@ impl Sending {
         // What the command line alone decides, and so what was sent before the service was asked.
         let usual = options.conversion_under(scheme.unwrap_or(Scheme::Powers));
         let witnesses = options.witnesses;
-        let is_ours = usual.choice != R1csChoice::default();
+        let is_ours = usual.choice != R1csChoice::default() || layout::is_gnarks(file);
         let circuit = is_ours.then(|| layout::open(file, usual)).transpose()?;
         let mut sending = Self { converted: circuit.as_ref().map(written).transpose()?, witnesses };
         if matches!(usual.choice, R1csChoice::Given(_)) || !is_ours && witnesses == 1 {

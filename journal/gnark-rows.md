@@ -1,0 +1,34 @@
+# Rows for gnark's lookups
+
+**The problem.** Once [its challenge is gone](gnark-challenge.md), a gnark circuit is an R1CS and many reads of single wires: 111,300 for one signature. No relation of ours suited that, and workers that are running must be able to prove the new one.
+
+## The relation
+
+| option | |
+|---|---|
+| Noir's `lookups` | Not built. It has 72 columns, and its reads are local cells that only a weighted sum ties to wires. A read of any wire would take a row. |
+| Quintic rows whose cells may be looked up, named in `solves_past_powers` | The trial's plan, with 45 columns. That function is part of the chunk function, so it takes new tags for requests, and every worker must be upgraded first. |
+| The same with every partial sum in the witness | What the prototype did. `submit` would have to convert the circuit again for each batch. |
+| No fifth powers | Not built. It has fewer columns, but the wrappers that have range checks are mostly Poseidon. |
+| **Two gates, one of which has no powers** | 46 columns. |
+
+A worker solves a gate for a cell only if the gate is linear in it as written. So a fixed column chooses between a gate without powers, which serves any cell, and one with powers, which serves the last cell. A row with powers has its result swapped there.
+If that cell was also being checked as a bit, the bits get a row of their own. The binary of 507f417b made keys for the signature and for SHA-256 in this relation, and proved both.
+
+The lookup is `(tag, tag·cell)`, so that an idle cell needs no selector of its own. A selector for each cell would let the idle helpers be zero, for one more column. That was not measured.
+
+## Streaming
+
+The conversion read only .r1cs files, and SP1's wrapper would be one of 9.6 GB. It now takes any `Constraints`, which gives a constraint by its place. gnark's file is mapped and read in place, with 16 bytes kept for each constraint.
+The calls go through a trait object, so that the converter is compiled once.
+
+## The adapters' seal
+
+The trial would put a nonce and a position in the seal. It is simpler to pass the proof's whole statement, and have the adapter look for the witness that the call stands for. One seal then serves a whole span, and SP1's nonce needs no field.
+
+To check `RiscZeroAdapter`'s hashing, a test receipt from RISC Zero's repository went through it once, with their Groth16 verifier behind it in place of ours. It was accepted, and refused for another journal. `SP1Adapter` has had no such trial.
+
+## Left to try
+
+- A range check of fewer bits than the table has reads both `limb` and `2^s·limb`, and the second takes a row. A table of their intersection would need none.
+- A table's entries have rows of their own, which are 90% of one block of SHA-256. With one more column they could ride in other rows.
