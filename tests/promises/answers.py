@@ -17,6 +17,7 @@ STATUS = {
     "not_found": 404,
     "conflict": 409,
     "forked": 409,
+    "wrong_service": 409,
     "too_large": 413,
     "not_published": 404,
     "queue_full": 429,

@@ -159,6 +159,8 @@ export class Transport {
   readonly #cut = new Set<string>();
   /** Shown with each call, so that a service whose stores have gone back learns of it. Each cell has its own. */
   readonly #marks = new Map<string, string>();
+  /** The first that has answered. Each call names it, and any other refuses the call. */
+  #service = "";
 
   constructor(
     urls: string[],
@@ -193,10 +195,11 @@ export class Transport {
           continue;
         }
         const refusal = error instanceof Refused ? error : undefined;
+        const isElsewhere = refusal?.code === "wrong_service";
         if (error instanceof Untrusted || refusal?.code === "unauthenticated") {
           // A standby's tokens or certificate may be out of date.
           if (doubted.add(tried).size === this.#urls.length || (refusal && (await this.#leads(tried)))) throw error;
-        } else if (!(error instanceof Unreachable || PASSING.includes(refusal?.code ?? ""))) {
+        } else if (!(error instanceof Unreachable || isElsewhere || PASSING.includes(refusal?.code ?? ""))) {
           throw error;
         }
         if (refusal?.code === "queue_full") {
@@ -206,7 +209,7 @@ export class Transport {
           this.#current = (tried + 1) % this.#urls.length;
         }
         giveUp ??= performance.now() + this.patienceMs;
-        if (performance.now() + pause > giveUp) throw error;
+        if (isElsewhere || performance.now() + pause > giveUp) throw error;
       }
       await sleep(pause);
     }
@@ -245,7 +248,8 @@ export class Transport {
     const described = body === undefined ? {} : { "content-type": `application/${type}`, "content-length": length };
     const cell = url.searchParams.get("cell") ?? "0";
     const known = () => this.#marks.get(cell) ?? "";
-    const headers = { authorization: `Bearer ${this.#token}`, "shardproof-mark": known(), ...described, ...more };
+    const remembered = { "shardproof-mark": known(), "shardproof-service": this.#service };
+    const headers = { authorization: `Bearer ${this.#token}`, ...remembered, ...described, ...more };
     const overruns = method === "GET" ? 0 : (this.#overruns.get(path) ?? 0);
     const timeout = path === "/readyz" ? Math.min(this.timeoutMs, PROBE_MS) : this.timeoutMs * 2 ** overruns;
     // With no agent, each call has its own connection, and so no other client's trust.
@@ -294,6 +298,12 @@ export class Transport {
     }
     this.#cut.delete(call);
     if (method !== "GET") this.#overruns.delete(path);
+    const service = response.headers["shardproof-service"];
+    // A call that began before the first answer came has named none.
+    if (typeof service === "string" && service !== (this.#service ||= service)) {
+      const message = `${url.host} is service ${service}, but this client has been using service ${this.#service}`;
+      throw new Refused({ code: "wrong_service", message });
+    }
     const mark = response.headers["shardproof-mark"];
     if (typeof mark === "string" && (mark > known() || !known().startsWith(mark.slice(0, 16)))) this.#marks.set(cell, mark);
     const isJson = response.headers["content-type"]?.startsWith("application/json");
@@ -307,6 +317,7 @@ export class Transport {
       if (!isWhole) throw new Unreachable(`${url.host}: the answer may be cut off`);
       return answer;
     }
+    if (answer?.code === "wrong_service") answer.message = `${url.host}: ${answer.message}`;
     if (answer?.code && answer.message) throw new Refused(answer);
     throw new Unreachable(`${url.host}: the reason for ${status} cannot be read`);
   }

@@ -156,7 +156,7 @@ export interface components {
          * @description Stable codes. [`ErrorCode::is_transient`] separates "try again" from bad input.
          * @enum {string}
          */
-        ErrorCode: "bad_request" | "incompatible_version" | "unauthenticated" | "forbidden" | "not_found" | "too_large" | "conflict" | "forked" | "not_published" | "not_leader" | "queue_full" | "unavailable";
+        ErrorCode: "bad_request" | "incompatible_version" | "unauthenticated" | "forbidden" | "not_found" | "too_large" | "conflict" | "forked" | "not_published" | "not_leader" | "queue_full" | "unavailable" | "wrong_service";
         /** @description Why a job failed, and what to do about it. */
         Failure: {
             /** @description For programs. */

@@ -152,7 +152,7 @@ class Drained(TypedDict):
     """
 
 
-ErrorCode: TypeAlias = Literal["bad_request", "incompatible_version", "unauthenticated", "forbidden", "not_found", "too_large", "conflict", "forked", "not_published", "not_leader", "queue_full", "unavailable"]
+ErrorCode: TypeAlias = Literal["bad_request", "incompatible_version", "unauthenticated", "forbidden", "not_found", "too_large", "conflict", "forked", "not_published", "not_leader", "queue_full", "unavailable", "wrong_service"]
 """
 Stable codes. [`ErrorCode::is_transient`] separates "try again" from bad input.
 """

@@ -10,6 +10,8 @@ use std::time::{Duration, Instant};
 
 /// Carries the token, in both directions of the API.
 pub const MARK_HEADER: &str = "shardproof-mark";
+/// Carries the id of the service: in an answer the one that gave it, and in a call the one that is meant.
+pub const SERVICE_HEADER: &str = "shardproof-service";
 /// Two tokens that share so many digits are of one history, and the greater is the later.
 const HISTORY_DIGITS: usize = 16;
 const LONGEST: usize = 256;

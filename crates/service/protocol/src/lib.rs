@@ -19,7 +19,7 @@ pub use admission::{Admission, Admitted, Binding, Login, NotAdmitted, Ticket};
 pub use claim::{Measure, Promised, Settled, Shortfall};
 pub use hearing::{Hearing, Owed};
 pub use key_file::{KeyError, KeyFile};
-pub use latest_mark::{LatestMark, MARK_HEADER};
+pub use latest_mark::{LatestMark, MARK_HEADER, SERVICE_HEADER};
 pub use note::{Accepted, Closed, Note, Payslip, Says, SignedNote, Stamp, Terms};
 pub use receipt::SignedReceipt;
 pub use session::{Commission, Dropped, Hello, Order, Recall, Report, Source};

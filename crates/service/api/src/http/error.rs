@@ -33,7 +33,9 @@ impl IntoResponse for Refused {
             ErrorCode::Forbidden => StatusCode::FORBIDDEN,
             ErrorCode::NotFound | ErrorCode::NotPublished => StatusCode::NOT_FOUND,
             ErrorCode::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
-            ErrorCode::Conflict | ErrorCode::Forked => StatusCode::CONFLICT,
+            ErrorCode::Conflict | ErrorCode::Forked | ErrorCode::WrongService => {
+                StatusCode::CONFLICT
+            }
             ErrorCode::QueueFull => StatusCode::TOO_MANY_REQUESTS,
             ErrorCode::NotLeader | ErrorCode::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
         };

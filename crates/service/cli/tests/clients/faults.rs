@@ -8,7 +8,8 @@ use std::time::{Duration, UNIX_EPOCH};
 use serde_json::json;
 use shardproof_circuit::Digest;
 use shardproof_client::{Client, ClientConfig};
-use shardproof_protocol::{API_PROTOCOL, MARK_HEADER, VERSION_HEADER, api::FORWARD, api::SEEN};
+use shardproof_protocol::api::{FORWARD, SEEN};
+use shardproof_protocol::{API_PROTOCOL, MARK_HEADER, SERVICE_HEADER, VERSION_HEADER};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader, copy, sink};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::process::Command;
@@ -278,6 +279,25 @@ async fn check_marks(run: impl AsyncFn(Vec<String>, &str, u64) -> String) {
     assert_eq!(shown[..4], ["", &later, &later, &restored]);
 }
 
+/// Its service stops leading, and the next in its list is another. That refuses, as a service does that
+/// sees another's id, or answers, as it does a call that has named none yet.
+async fn check_services(run: impl AsyncFn(Vec<String>, &str, u64) -> String) {
+    let [own, other] = ["a", "b"].map(|digit| digit.repeat(32));
+    let page = |service: &str| {
+        let page = ours(200, r#"{"proofs":[],"next":0}"#);
+        page.replace("connection:", &format!("{SERVICE_HEADER}: {service}\r\nconnection:"))
+    };
+    for answer in [refusal(409, "wrong_service"), page(&other)] {
+        // While both seem to stand by, each client tries the first of them first.
+        let ready = refusal(503, "not_leader");
+        let first = Script { ready: ready.clone(), ..Script::leader(&[page(&own), ready.clone()]) };
+        let second = Script { ready, ..Script::leader(&[answer, refusal(409, "forked")]) };
+        let urls = vec![first.serve().await, second.clone().serve().await];
+        assert_eq!(run(urls, "follow", LONG).await, "wrong_service");
+        assert_eq!(header(&second.heard.lock().unwrap()[0], SERVICE_HEADER), own);
+    }
+}
+
 /// The registration that it waits for is another caller's, under another scheme.
 async fn check_registering(run: impl AsyncFn(Vec<String>, &str, u64) -> String) {
     let script = Script::leader(&[
@@ -431,6 +451,7 @@ async fn the_rust_client_gets_the_whole_answer_or_says_why_not() {
     check_proxies(in_rust).await;
     check_steering(in_rust).await;
     check_marks(in_rust).await;
+    check_services(in_rust).await;
 }
 
 #[tokio::test]
@@ -484,6 +505,7 @@ async fn so_does_the_python_client() {
     check_proxies(&run).await;
     check_steering(&run).await;
     check_marks(&run).await;
+    check_services(&run).await;
     check_registering(&run).await;
     check_rewriting(&run).await;
     check_mapping(&run).await;
@@ -542,6 +564,7 @@ async fn so_does_the_typescript_client() {
     check_proxies(&run).await;
     check_steering(&run).await;
     check_marks(&run).await;
+    check_services(&run).await;
     check_registering(&run).await;
     check_rewriting(&run).await;
     check_mapping(&run).await;
