@@ -6,8 +6,9 @@ Stores that are put back together agree with each other. Only an observer of the
 |---|---|
 | It returned after 256 terms, or after a change of the receipt key. | [Keep every term, and the key of tokens](bugs/observers-stop-counting.md). |
 | It was a coordinator that started a few seconds late. | [Call the roll](bugs/cold-start-outruns-an-observer.md). |
-| It was a worker or a client of a service that was founded again. | [Name the bucket's address in the token](bugs/found-flag-founds-again.md), and [the leader's URL](bugs/founded-again-at-a-new-address.md). |
-| It met another service's backup. | [Compare the receipt keys](bugs/new-machine-takes-any-backup.md). |
+| It was a worker or a client of a service that was founded again. | [One set of keys is one service](which-service.md). |
+| It met another service's backup. | [Compare the keys](bugs/new-machine-takes-any-backup.md). |
+| It was a worker that declined the former stores' sessions. | [Show the mark at each login](bugs/declined-session-hides-a-mark.md). |
 | `restore` had no observer, and called an old bucket whole. | [Tell followers of a fork](bugs/old-bucket-passes-for-lossless.md). |
 
 ## What is left
@@ -17,7 +18,7 @@ In each case that is left, all that a coordinator can read is just as it would b
 | case | the sound case that looks the same |
 |---|---|
 | Both stores are put back, and every observer is put back or stays away. | A power cut at the moment of that copy, in which those machines died. |
-| A coordinator that kept `--found` loses its disk and both stores, gets a new URL and a bucket at a new address, and takes a batch before any observer returns. | A second service with the same receipt key. |
+| A coordinator that kept `--found` loses its disk and both stores, and no observer returns. | The first start. |
 
 A program acts only on its inputs. So if it serves unattended in the right column, it does so in the left. Each fix must add an input, or give up the right column.
 
@@ -31,6 +32,5 @@ A program acts only on its inputs. So if it serves unattended in the right colum
 | Refuse marks that are older than the clock | A long power cut looks the same, and a quick rollback passes. |
 | Have the operator vouch after each cold start | It closes the first case, but no cluster would come back from a power cut by itself, which we promise. |
 | Remove `--found` | It closes the second, but breaks the first start that the manual has long shown. No deploy file uses the flag. |
-| Let a late witness stop a new deployment at any address | [Any worker of one service could then stop another](bugs/newcomer-founds-over-lost-stores.md) that shares its key. |
 
-Both cases have tests that are expected to fail.
+We long refused to let a late observer stop a new deployment at any address, since [any worker of one service could then stop another](bugs/newcomer-founds-over-lost-stores.md) that shares its key. [Giving up shared keys](which-service.md) was the better trade.

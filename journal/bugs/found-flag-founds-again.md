@@ -10,6 +10,6 @@
 
 Our first try took a folder's path for an address. An independent test then had one single coordinator's worker stop another that had the same `--dir`. So a folder now goes with the host's name and `--advertise`, and a loopback address with the host's name.
 
-**Cost.** A token is 16 digits longer. To start afresh at the same address with the same key, run `restore --accept-loss`. [A new address is covered since](founded-again-at-a-new-address.md).
+**Cost.** A token is 16 digits longer. To start afresh at the same address with the same key, run `restore --accept-loss`. [A new address is covered since](founded-again-at-a-new-address.md), and [the keys have replaced both guesses](../which-service.md).
 
-**Tests.** `a_late_client_stops_a_service_that_was_founded_again_and_is_in_use`, `two_single_coordinators_may_have_folders_of_one_name` and `a_standby_that_keeps_found_founds_nothing_again_running_or_restarted`.
+**Tests.** `a_late_client_stops_a_service_that_was_founded_again_and_is_in_use` and `a_standby_that_keeps_found_founds_nothing_again_running_or_restarted`.

@@ -10,4 +10,6 @@
 
 **Cost.** A token is 16 digits longer. Each coordinator reads the roll from etcd once a second, in each cell.
 
-**Tests.** `so_it_does_if_the_bucket_has_a_new_address` and `a_single_coordinators_url_is_its_services_wherever_that_is_founded_again`.
+**The root cause.** With a new URL as well, it still served. Each fix had added a guess, so that two services could share a key. [They no longer may](../which-service.md), and tokens name no address or URL.
+
+**Tests.** `so_it_does_if_the_bucket_has_a_new_address`, `a_late_witness_stops_a_service_that_was_founded_again`, `a_late_client_of_any_cell_stops_a_service_that_was_founded_again` and `a_late_worker_stops_all_of_its_cells`.

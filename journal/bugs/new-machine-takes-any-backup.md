@@ -29,16 +29,10 @@ It costs one more read in a restore. The right backup is stopped once if the key
 
 `so_it_does_an_earlier_versions_backup_unless_that_has_its_receipt_key` restores a backup of format 8 on real processes, under another key and under its own.
 
-## Still open
+## The root cause
 
-`restore` itself exits with 0, since its inputs are those of the other service's own recovery. The wrong backup is then served in these cases:
+That fix needed an observer, and missed a backup that brought its own `receipts.key`, as a single coordinator's does by default. We had argued that the other service's own recovery looks the same. It does not: that one has the other service's certificate.
 
-| case | the sound case that looks the same |
-|---|---|
-| No observer returns. | That service's own recovery. |
-| It brings its own `receipts.key`, as a single coordinator's does by default. | The same, and a client that shows a made-up token. The lost key's tokens cannot be checked. |
-| It has the same key, or is of an earlier version and has no receipt that names one. | The right backup, after a founding by mistake. |
+The records now name both keys, and [a coordinator with others refuses by itself](../which-service.md). We had rejected that, for the operator who has lost `configure`'s files too. That operator now gives `restore --deployment`.
 
-`another_services_backup_is_refused_though_it_brings_its_own_receipt_key` is expected to fail.
-
-**Tests.** `a_client_stops_another_services_backup_that_a_new_machine_has_restored` and `a_coordinator_refuses_the_backup_of_a_service_that_had_another_receipt_key`.
+**Tests.** `another_services_backup_is_refused_though_it_brings_its_own_receipt_key`, `a_coordinator_refuses_another_services_backup_that_a_new_machine_has_restored` and `no_coordinator_serves_another_services_backup_though_nobody_remembers_its_own`.

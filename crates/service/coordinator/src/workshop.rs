@@ -5,8 +5,8 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use shardproof_circuit::Digest;
 use shardproof_protocol::{Id, Identity};
-use shardproof_store::{Archive, Blobs, Error};
-use tokio::sync::OwnedSemaphorePermit;
+use shardproof_store::{Archive, Blobs, Error, Service};
+use tokio::sync::{OwnedSemaphorePermit, watch};
 
 use crate::{
     host::{Host, OperatingSystem},
@@ -27,6 +27,10 @@ pub struct Workshop {
     pub archive: Archive,
     /// Signs receipts.
     pub identity: Identity,
+    /// The secret that names the service, in every cell. By default it is the receipt key.
+    pub name: [u8; 32],
+    /// What cell 0 has last posted of the service. All cells share it.
+    pub(crate) service: watch::Sender<Option<Service>>,
     /// The clock, the randomness and the threads.
     pub host: Arc<dyn Host>,
     /// The cell whose stores these are.
@@ -44,6 +48,8 @@ impl Workshop {
             archive: Archive::unowned(blobs.clone()),
             blobs,
             key_blobs,
+            name: identity.secret(),
+            service: <_>::default(),
             identity,
             host: Arc::new(OperatingSystem),
             cell: 0,
@@ -53,8 +59,7 @@ impl Workshop {
         }
     }
 
-    /// For the MACs of tokens and vouchers. Each cell has its own, or a token of an older cell would
-    /// look like that of a lost deployment, and stop a new one.
+    /// For the MACs of marks' tokens and of vouchers. Each cell has its own.
     pub(crate) fn secret(&self) -> [u8; 32] {
         let secret = self.identity.secret();
         let own = |id: Id| blake3::derive_key("shardproof cell", &[&secret[..], &id.0].concat());

@@ -1,6 +1,7 @@
 //! Both stores are put back together, so that they agree. Only a witness knows better.
 
 mod observers;
+mod services;
 
 use std::fs;
 use std::path::Path;
@@ -21,6 +22,8 @@ use crate::service::{OURS, SMALL, Service, Shape, eventually};
 use crate::stopped::{Contents, Stopped};
 
 const BEHIND: &str = "both stores have been put back";
+const FOUNDED_AGAIN: &str = "was founded in its place";
+const WRONG_BACKUP: &str = "the backup may be another service's";
 
 type Both = (Contents, Contents);
 
@@ -111,12 +114,14 @@ async fn a_backup_of_such_stores_says_that_it_is_behind() {
 
 #[tokio::test]
 async fn or_empty() {
-    let service = Service::start(SMALL).await;
+    let mut service = Service::start(SMALL).await;
     publish(&service).await;
     let stopped = service.stop().await;
     put_back(&stopped, &Both::default()).await;
     stopped.start().await;
     one_says(&service, "both stores are empty").await;
+    // A fresh start is another service, which the former one's clients refuse.
+    service.alice = Client::new(service.cluster.tenant("alice").unwrap()).unwrap();
     is_repaired(&service).await;
 }
 

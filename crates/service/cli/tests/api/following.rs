@@ -7,10 +7,9 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, UNIX_EPOCH};
 
-use shardproof_lab::cluster::credentials::RECEIPT_KEY;
+use shardproof_circuit::generate::{Generator, Kind};
 use shardproof_lab::damage::{Meddler, Meddling};
 use shardproof_protocol::api::{FORWARD, JobState, JobStatus, SEEN};
-use shardproof_protocol::{Identity, KeyFile};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
@@ -153,18 +152,21 @@ async fn nor_does_a_late_opening_give_a_cancelled_batch_a_proof() {
 
 #[tokio::test]
 async fn a_client_follows_a_circuit_that_was_registered_again_with_another_cut() {
-    let service = Service::start(SMALL).await;
+    let mut service = Service::start(SMALL).await;
+    // A restore will take the service back to before it had this circuit.
+    service.folder.run(0, "backup --dir cluster/coordinator-0 --out backup");
+    let file = service.folder.path("circuit");
+    service.generator = Generator::new(Kind::Random, 1 << SMALL.log_gates, 2).unwrap();
+    service.generator.write_circuit(&file).unwrap();
+    service.circuit = service.alice.register(&file, Some(64), |_| ()).await.unwrap().id;
     service.submit(0, 0).await.unwrap();
     let coordinator = &service.cluster.coordinators[0];
     coordinator.process.kill();
     service.cluster.fleet.workers().iter().for_each(|worker| worker.process.kill());
     fs::remove_dir_all(&coordinator.disk).unwrap();
-    // With the same key, the client's mark would show that the old stores were lost.
-    let key = service.cluster.credentials.file(RECEIPT_KEY);
-    fs::remove_file(&key).unwrap();
-    Identity::load_or_create(key).unwrap();
-    coordinator.process.restart_once_with(|launch| launch.args(["--found"])).unwrap();
-    let again = service.alice.register(&service.folder.path("circuit"), Some(256), |_| ()).await;
+    service.folder.run(0, "restore --dir cluster/coordinator-0 --replace --from backup");
+    coordinator.process.restart().unwrap();
+    let again = service.alice.register(&file, Some(256), |_| ()).await;
     assert_eq!(again.unwrap().id, service.circuit);
     assert_eq!(service.submit(0, 0).await.unwrap().state, JobState::Proving);
 }

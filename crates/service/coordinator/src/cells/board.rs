@@ -10,7 +10,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use shardproof_circuit::Digest;
 use shardproof_protocol::Id;
-use shardproof_store::{Error, Metadata, STORE_COMMIT_BYTES, Term};
+use shardproof_store::{Error, Metadata, STORE_COMMIT_BYTES, Service, Term};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{Cells, plan::Muster, until};
@@ -35,6 +35,8 @@ pub(super) struct Register {
     pub revoked: Revoked,
     /// Cell 0's history. This cell takes no more tenants from an earlier one.
     pub history: Id,
+    /// Only cell 0 posts it, from format 10 on.
+    pub service: Option<Service>,
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -88,7 +90,10 @@ impl Register {
                 page => bytes.extend(page),
             }
         }
-        Ok(decode(&bytes).ok().filter(|_| Digest::of(&bytes) == at.digest))
+        let is_whole = Digest::of(&bytes) == at.digest;
+        // That of an earlier version then ends with no service.
+        bytes.push(0);
+        Ok(decode(&bytes).ok().filter(|_| is_whole))
     }
 
     /// Posts it beside the one that the status points to.
@@ -111,6 +116,9 @@ impl Cells {
             match posting.inspect(|_| self.seats()[node.cell() as usize].reached = Instant::now()) {
                 Ok(Some(posting)) => {
                     let (register, before) = (posting.register.clone(), known.replace(posting));
+                    if node.cell() == 0 {
+                        node.shop.service.send_replace(register.service);
+                    }
                     self.seats()[node.cell() as usize].posting.clone_from(&known);
                     if before.is_none_or(|it| !Arc::ptr_eq(&it.register, &register)) {
                         self.keep_revocations(&register.revoked).await;

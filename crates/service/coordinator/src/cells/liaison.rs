@@ -138,13 +138,14 @@ impl Liaison<'_> {
             None => None,
         };
         let former = former.map(|register| register.history).unwrap_or_default();
+        let service = (self.node.cell() == 0).then(|| self.term.service());
         loop {
             let history = self.history().unwrap_or(former);
             let draft = self.leader.peek(move |driver| {
                 let (directory, revoked) =
                     driver.core.ledger(|it| (it.directory().clone(), it.revoked().clone()));
                 let convicts = driver.core.convicts();
-                Register { directory, revoked, convicts, history }
+                Register { directory, revoked, convicts, history, service }
             });
             let draft = draft.await?;
             let is_posted =

@@ -221,9 +221,9 @@ impl Cells {
         };
         let shop = self.node(0).shop;
         let key_blobs = blobs.through_cache_of(&shop.key_blobs);
-        let (host, memory) = (shop.host, shop.memory);
+        let (host, memory, name, service) = (shop.host, shop.memory, shop.name, shop.service);
         let own = Workshop::new(blobs, key_blobs, shop.identity);
-        let shop = Workshop { cell, listed: Some(listed), host, memory, ..own };
+        let shop = Workshop { cell, listed: Some(listed), host, memory, name, service, ..own };
         let node = Node::new(metadata, shop).remembering(seen);
         self.seats().push(Seat::new(node.clone()));
         Ok(Some(node))

@@ -1,6 +1,7 @@
 //! One worker's session: it waits until this coordinator leads a cell that the worker seeks, and
 //! lasts for that term at most.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
@@ -44,9 +45,17 @@ pub(super) fn start(
     let (outbox, outbound) = mpsc::channel(OUTBOX);
     let seen = call.metadata().get_all(SEEN_HEADER).iter().take(MAX_SEEN).filter_map(|header| {
         let (cell, token) = header.to_str().ok()?.split_once(':')?;
-        Some(show_mark(shared.clone(), worker, cell.parse().ok()?, token.into()))
+        Some((cell.parse::<usize>().ok()?, token.to_owned()))
     });
-    let seen = join_all(Vec::from_iter(seen)).then(|_| std::future::pending::<Infallible>());
+    let mut seen = BTreeMap::from_iter(seen.map(|(cell, token)| (cell, (token, Some(worker)))));
+    // Any cell's token can show that the service was founded again.
+    if let Some((token, _)) = seen.values().next().cloned() {
+        for cell in 0..shared.counters.borrow().len() {
+            seen.entry(cell).or_insert_with(|| (token.clone(), None));
+        }
+    }
+    let show = |(cell, (token, worker))| show_mark(shared.clone(), worker, cell, token);
+    let seen = join_all(seen.into_iter().map(show)).then(|_| std::future::pending::<Infallible>());
     let (seek, inbound) = (pb::Seek::from_headers(call.metadata()), call.into_inner());
     tokio::spawn(async move {
         let mut session = Session {
@@ -73,14 +82,20 @@ pub(super) fn start(
 }
 
 /// Shows a worker's token to each term of that cell here. The worker may decline that term's session,
-/// or serve another cell, and the term would then never learn that its stores were put back.
-async fn show_mark(shared: Arc<Shared>, worker: Address, cell: usize, token: String) -> Option<()> {
+/// or serve another cell, and the term would then never learn that its stores were put back. A hearing no
+/// longer awaits the `worker` after that.
+async fn show_mark(
+    shared: Arc<Shared>,
+    worker: Option<Address>,
+    cell: usize,
+    token: String,
+) -> Option<()> {
     let (mut counters, shown) = (shared.counters.subscribe(), Instant::now());
     let mut terms = counters.wait_for(|all| cell < all.len()).await.ok()?[cell].hearing.subscribe();
     loop {
         let term = terms.borrow_and_update().clone();
         if let Some(leader) = term {
-            let (token, worker) = (token.clone(), (shown.elapsed() < FRESH).then_some(worker));
+            let (token, worker) = (token.clone(), worker.filter(|_| shown.elapsed() < FRESH));
             // A worker that declines hangs up at once, which must not cut the alarm short.
             drop(tokio::spawn(async move { leader.hear(&token, worker).await }).await);
         }

@@ -7,7 +7,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use shardproof_protocol::Address;
-use shardproof_store::{Error, Sealed};
+use shardproof_store::{Error, Sealed, Service};
 use tokio::time::{sleep, timeout};
 
 use super::{Leader, Result, unavailable};
@@ -18,15 +18,30 @@ const HEARING: Duration = Duration::from_secs(3);
 pub(super) type Awaited = Option<BTreeSet<Address>>;
 
 impl Leader {
-    /// What a worker or a client is to remember, and show when it returns.
-    pub fn token(&self) -> Option<String> {
-        Some(self.shop.archive.term()?.token(&self.shop.secret()))
+    /// The service of this cell. It is `None` while an earlier version leads cell 0.
+    pub fn service(&self) -> Option<Service> {
+        match self.shop.cell {
+            0 => Some(self.shop.archive.term()?.service()),
+            _ => *self.shop.service.borrow(),
+        }
     }
 
-    /// Fails, and soon ends the term, if the token shows that the stores were put back.
+    /// What a worker or a client is to remember, and show when it returns.
+    pub fn token(&self) -> Option<String> {
+        let first = self.shop.archive.term()?.token(&self.shop.secret());
+        Some(self.service().iter().fold(first, |first, it| it.sign(&first, &self.shop.name)))
+    }
+
+    /// Fails, and soon ends the term, if the token shows that the stores were put back, or that the
+    /// service was founded again.
     pub async fn hear(&self, token: &str, worker: Option<Address>) -> Result<()> {
         if let Some(term) = self.shop.archive.term() {
             term.hear(token, &self.shop.secret()).await.map_err(unavailable)?;
+            if let Some(service) = self.service() {
+                // Format 9 knew no other name than the receipt key.
+                let names = [self.shop.name, self.shop.identity.secret()];
+                term.hear_of_others(token, &service, &names).await.map_err(unavailable)?;
+            }
         }
         self.awaited.send_if_modified(|awaited| {
             awaited.as_mut().zip(worker).is_some_and(|(awaited, worker)| awaited.remove(&worker))

@@ -48,14 +48,6 @@ pub(super) async fn answer(metadata: &dyn Metadata, seen: &SeenMarks, name: &str
     }
 }
 
-/// Tells `seen` of each coordinator that enrols.
-pub(super) async fn follow(metadata: &dyn Metadata, seen: &SeenMarks) -> ! {
-    loop {
-        roll(metadata).await.iter().flatten().for_each(|url| seen.add_coordinator(url));
-        sleep(AFTER_ENROLLING).await;
-    }
-}
-
 /// Whether this term must [`call`] the roll before it answers.
 pub(super) async fn is_owed(
     metadata: &dyn Metadata,

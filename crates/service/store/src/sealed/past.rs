@@ -58,10 +58,12 @@ pub(super) struct Later {
     /// Stands for the receipt key of the latest term, or else for the address that signed a receipt.
     pub(super) signer: Place,
     /// Whether these records came from a backup on a machine that had never served them, and no
-    /// coordinator has led since. They may be another service's.
+    /// coordinator has led since, but for a rehearsal. They may be another service's.
     pub(super) is_unvouched: bool,
-    /// When a coordinator with another receipt key took such records on, or 0.
-    pub(super) adopted: u64,
+    /// Only format 9 gave it a meaning.
+    _adopted: u64,
+    /// Stands for the key of the latest term's certificate.
+    pub(super) certificate: Place,
 }
 
 impl Later {
@@ -69,7 +71,7 @@ impl Later {
     fn parse(bytes: &[u8]) -> Self {
         match bytes.try_into().map(u128::from_le_bytes) {
             Ok(origin) => Self { former_origin: Some(origin), ..Self::default() },
-            Err(_) => postcard::from_bytes(&[bytes, &[0; 64]].concat()).unwrap_or_default(),
+            Err(_) => postcard::from_bytes(&[bytes, &[0; 128]].concat()).unwrap_or_default(),
         }
     }
 }
@@ -177,6 +179,11 @@ impl Past {
         ![0, SUCCESSOR].contains(&self.origin)
     }
 
+    /// Whether they are to serve, though they may be another service's backup.
+    pub(super) fn awaits_its_keys(&self) -> bool {
+        self.later.is_unvouched && !self.may_be_rehearsal()
+    }
+
     /// Those whose marks these stores must have, at any address.
     pub(super) fn origins(&self) -> [u128; 3] {
         [self.origin, self.later.former_origin.unwrap_or(self.origin), SUCCESSOR]
@@ -193,10 +200,11 @@ impl Past {
 #[test]
 fn what_earlier_versions_wrote_after_the_past_is_kept() {
     let fewer = postcard::to_extend(&([7u8; 32], Some(3u128), true, 9u64), Vec::new()).unwrap();
-    let Later { token_key, former_origin, is_anchored, epoch, adopted, .. } = Later::parse(&fewer);
+    let Later { token_key, former_origin, is_anchored, epoch, certificate, .. } =
+        Later::parse(&fewer);
     assert_eq!(
-        (token_key, former_origin, is_anchored, epoch, adopted),
-        ([7; 32], Some(3), true, 9, 0)
+        (token_key, former_origin, is_anchored, epoch, certificate),
+        ([7; 32], Some(3), true, 9, [0; 16])
     );
     assert_eq!(Later::parse(&3u128.to_le_bytes()).former_origin, Some(3));
     assert_eq!(Later::parse(&[]).former_origin, None);

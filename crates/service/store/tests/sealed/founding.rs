@@ -1,6 +1,6 @@
 //! Founding a deployment, and refusing one that was founded in the place of another.
 
-use shardproof_store::{Deployment, Envelope, Error, Restoring, SeenMarks, Term};
+use shardproof_store::{Deployment, Envelope, Error, Restoring, Sealed, SeenMarks, Term};
 
 use crate::rig::{SECRET, Stores, put, worth};
 
@@ -74,50 +74,72 @@ async fn nobody_founds_one_beside_a_standby_whose_file_an_earlier_version_wrote_
     assert!(is_refused, "it leads a deployment that has taken the place of its own");
 }
 
+fn token(term: &Sealed, name: &[u8; 32]) -> String {
+    term.service().sign(&term.token(&SECRET), name)
+}
+
+async fn hear(term: &Sealed, token: &str) -> Result<(), Error> {
+    term.hear(token, &SECRET).await?;
+    term.hear_of_others(token, &term.service(), &[SECRET]).await
+}
+
 #[tokio::test(start_paused = true)]
 async fn so_does_a_worker_or_a_client_if_no_coordinator_remembers() {
     let [lost, emptied] = [Stores::new().await, Stores::new().await];
     let former = lost.open_with(lost.newcomer("old")).await.unwrap();
-    let (token, of_another_key) = (former.token(&SECRET), former.token(&[2; 32]));
+    let (shown, of_another_name) = (token(&former, &SECRET), token(&former, &[2; 32]));
     let term = emptied.open_with(emptied.newcomer("new")).await.unwrap();
-    term.hear(&of_another_key, &SECRET).await.unwrap();
-    for at in (0..token.len()).filter(|&at| &token[at..=at] != "0") {
-        term.hear(&format!("{}0{}", &token[..at], &token[at + 1..]), &SECRET).await.unwrap();
+    hear(&term, &of_another_name).await.unwrap();
+    for at in (0..shown.len()).filter(|&at| &shown[at..=at] != "0") {
+        hear(&term, &format!("{}0{}", &shown[..at], &shown[at + 1..])).await.unwrap();
+        hear(&term, &shown[..at]).await.unwrap();
     }
-    // Two deployments that serve side by side stop neither.
-    former.mark().await.unwrap();
-    term.hear(&former.token(&SECRET), &SECRET).await.unwrap();
-    former.hear(&term.token(&SECRET), &SECRET).await.unwrap();
+    // The earlier of the two is not stopped.
+    hear(&former, &token(&term, &SECRET)).await.unwrap();
 
-    assert!(term.hear(&token, &SECRET).await.is_err());
+    assert!(hear(&term, &shown).await.is_err());
     assert!(emptied.open().await.is_err(), "it left no alarm");
     emptied.restore_at("new", Restoring::accept_loss).await;
-    emptied.open().await.unwrap().0.hear(&token, &SECRET).await.unwrap();
+    hear(&emptied.open().await.unwrap().0, &shown).await.unwrap();
 }
 
-/// Whether a token of an earlier deployment stops one that has taken a circuit since.
-async fn a_late_token_stops_a_newer_deployment() -> bool {
+/// Whether the token of an earlier deployment stops one at another address that has taken a circuit.
+async fn a_late_token_stops_a_newer_deployment(token: impl Fn(&Sealed) -> String) -> bool {
     let [first, second] = [Stores::new().await, Stores::new().await];
-    let token = first.open_with(first.newcomer("old")).await.unwrap().token(&SECRET);
+    let former = first.open_with(first.newcomer("old")).await.unwrap();
     let term = second.open_with(second.newcomer("new")).await.unwrap();
     term.commit(vec![put("circuit/0", "value")]).await.unwrap();
-    term.hear(&token, &SECRET).await.is_err()
+    // It may only have been cut off.
+    former.mark().await.unwrap();
+    hear(&term, &token(&former)).await.is_err()
 }
 
 #[tokio::test]
-async fn no_worker_of_one_service_stops_a_second_that_is_in_use_with_the_same_key() {
-    assert!(!a_late_token_stops_a_newer_deployment().await);
+async fn no_worker_of_one_service_stops_a_second_that_has_keys_of_its_own() {
+    assert!(!a_late_token_stops_a_newer_deployment(|it| token(it, &[2; 32])).await);
 }
 
 /// The founder kept `--found`, lost its own disk with both stores, and has a bucket at a new address.
-/// Its inputs are those of the test before.
 #[tokio::test]
-#[should_panic(expected = "known issue")]
 async fn a_late_witness_stops_a_service_that_was_founded_again() {
-    assert!(a_late_token_stops_a_newer_deployment().await, "known issue: it uses numbers again");
+    assert!(a_late_token_stops_a_newer_deployment(|it| token(it, &SECRET)).await);
 }
 
-/// As the tests before show, a witness that returns late could not stop it.
+/// It also stood for an address and a URL.
+#[tokio::test]
+async fn so_does_one_whose_token_is_of_format_9() {
+    let of_format_9 = |term: &Sealed| {
+        let (first, deployment) = (term.token(&SECRET), term.deployment());
+        let body =
+            format!("{first}{deployment}{:016x}{}", 1_700_000_000_000_000u64, "7".repeat(32));
+        let key = blake3::derive_key("shardproof token of a mark", &SECRET);
+        let mac = blake3::keyed_hash(&key, &[&deployment.0, body.as_bytes()].concat());
+        body + &mac.to_string()[..32]
+    };
+    assert!(a_late_token_stops_a_newer_deployment(of_format_9).await);
+}
+
+/// It would serve until a witness returns.
 #[tokio::test]
 async fn none_is_founded_without_the_operators_word() {
     let stores = Stores::new().await;
@@ -176,20 +198,6 @@ async fn a_restore_that_has_lost_its_term_writes_no_fence() {
     assert_eq!(stores.blobs.list("").await.unwrap(), [""; 0]);
 }
 
-#[tokio::test]
-async fn two_single_coordinators_may_have_folders_of_one_name() {
-    for (url, is_stopped) in [("http://second", false), ("http://first", true)] {
-        let lead = async |stores: &Stores, url| {
-            stores.open_with(stores.newcomer("/data").serving("/data", url)).await.unwrap()
-        };
-        let [first, second] = [Stores::new().await, Stores::new().await];
-        let token = lead(&first, "http://first").await.token(&SECRET);
-        let term = lead(&second, url).await;
-        term.commit(vec![put("circuit/0", "value")]).await.unwrap();
-        assert_eq!(term.hear(&token, &SECRET).await.is_err(), is_stopped);
-    }
-}
-
 #[tokio::test(start_paused = true)]
 async fn a_restore_that_accepts_a_loss_forgets_the_former_key_of_tokens() {
     let stores = Stores::new().await;
@@ -203,54 +211,62 @@ async fn a_restore_that_accepts_a_loss_forgets_the_former_key_of_tokens() {
     assert_ne!(history([2; 32]).await, first);
 }
 
-/// Whether a coordinator that served one deployment with [`SECRET`], and now has `present_key`, refuses
-/// another's backup. An earlier version's backup names no key.
-async fn refuses_a_backup(its_key: Option<[u8; 32]>, present_key: [u8; 32]) -> bool {
-    let [ours, theirs, empty] = [Stores::new().await, Stores::new().await, Stores::new().await];
-    let with = |seen: SeenMarks, key: &[u8; 32]| seen.signing_as(key).with_secret(key);
-    let term = theirs.open_with(its_key.iter().fold(theirs.newcomer("there"), with)).await.unwrap();
-    let remembering = with(ours.newcomer("here"), &SECRET);
-    ours.open_with(remembering.clone()).await.unwrap();
-    let backup = Some(term.snapshot().await.unwrap().without_token_key(worth));
-    let (raw, blobs, seen) = (empty.raw.clone(), empty.blobs.clone(), empty.newcomer("new"));
-    let mut restoring = Restoring::look(raw, blobs, worth, backup, seen, 1).await.unwrap();
-    restoring.replace_former_stores();
-    restoring.fence(<_>::default()).await.unwrap();
-    restoring.finish(Vec::new()).await.unwrap();
-    let remembering = with(remembering, &present_key);
-    let is_refused = empty.open_with(remembering.clone()).await.is_err();
-    empty.restore_at("new", Restoring::accept_loss).await;
-    empty.open_with(remembering).await.unwrap();
+/// A coordinator's receipt key, its certificate's key, and whether the former is in its folder.
+type Keys = (u8, u8, bool);
+
+/// Whether a coordinator with the `present` keys, which remembers nothing, refuses a backup of one that
+/// had `its_keys`. An earlier version's backup names none.
+async fn refuses_a_backup(its_keys: Option<Keys>, present: Keys) -> bool {
+    let [theirs, empty] = [Stores::new().await, Stores::new().await];
+    let with = |seen: SeenMarks, &(receipts, certificate, is_in_folder): &Keys| {
+        let seen = seen.signing_as(&[receipts]).with_secret(&[receipts; 32]);
+        seen.certified_by(&[certificate], is_in_folder)
+    };
+    let term =
+        theirs.open_with(its_keys.iter().fold(theirs.newcomer("there"), with)).await.unwrap();
+    let backup = term.snapshot().await.unwrap().without_token_key(worth);
+    let restore = async |seen: SeenMarks| {
+        let (raw, blobs, backup) = (empty.raw.clone(), empty.blobs.clone(), Some(backup.clone()));
+        let mut restoring =
+            Restoring::look(raw, blobs, worth, backup, seen, rand::random()).await?;
+        restoring.replace_former_stores();
+        restoring.check_purpose(false)?;
+        restoring.fence(<_>::default()).await?;
+        restoring.finish(Vec::new()).await
+    };
+    let coordinator = || with(empty.newcomer("new"), &present);
+    let is_refused = restore(coordinator()).await.is_err();
+    // A restore that is not given the keys leaves it to the coordinator.
+    for _ in 0..2 {
+        restore(empty.newcomer("new")).await.unwrap();
+        assert_eq!(empty.open_with(coordinator()).await.is_err(), is_refused);
+    }
+    assert!(restore(coordinator().expecting(Some(Deployment([1; 16])))).await.is_err());
+    restore(coordinator().expecting(Some(term.deployment()))).await.unwrap();
+    empty.open_with(coordinator()).await.unwrap();
+    // From now on its keys may change.
+    empty.open_with(with(empty.newcomer("new"), &(8, 9, true))).await.unwrap();
     is_refused
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_coordinator_refuses_the_backup_of_a_service_that_had_another_receipt_key() {
-    assert!(refuses_a_backup(Some([2; 32]), SECRET).await);
+    assert!(refuses_a_backup(Some((2, 1, false)), (1, 1, false)).await);
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_deployment_that_was_founded_by_mistake_stops_no_backup_that_may_have_its_key() {
-    for key in [Some(SECRET), None] {
-        assert!(!refuses_a_backup(key, SECRET).await);
+async fn it_takes_one_that_may_have_its_keys_and_a_receipt_key_outlasts_a_certificate() {
+    for (keys, present) in [
+        (Some((1, 1, true)), (1, 1, true)),
+        (None, (1, 1, true)),
+        (Some((1, 2, false)), (1, 1, false)),
+    ] {
+        assert!(!refuses_a_backup(keys, present).await);
     }
 }
 
 /// A single coordinator's backup brings the `receipts.key` of its folder.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue")]
 async fn another_services_backup_is_refused_though_it_brings_its_own_receipt_key() {
-    assert!(refuses_a_backup(Some([2; 32]), [2; 32]).await, "known issue: it is served");
-}
-
-#[tokio::test]
-async fn a_single_coordinators_url_is_its_services_wherever_that_is_founded_again() {
-    let lead = async |stores: &Stores, bucket| {
-        stores.open_with(stores.newcomer(bucket).serving(bucket, "http://first")).await.unwrap()
-    };
-    let [first, second] = [Stores::new().await, Stores::new().await];
-    let token = lead(&first, "/data").await.token(&SECRET);
-    let term = lead(&second, "http://s3/bucket").await;
-    term.commit(vec![put("circuit/0", "value")]).await.unwrap();
-    assert!(term.hear(&token, &SECRET).await.is_err());
+    assert!(refuses_a_backup(Some((2, 2, true)), (2, 1, true)).await);
 }

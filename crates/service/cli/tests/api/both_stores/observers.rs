@@ -10,7 +10,9 @@ use shardproof_protocol::MARK_HEADER;
 use shardproof_store::{Blobs, MARKS};
 use tokio::time::{sleep, timeout};
 
-use super::{BEHIND, Both, one_says, publish, put_back, put_the_disk_back, save};
+use super::{
+    BEHIND, Both, FOUNDED_AGAIN, WRONG_BACKUP, one_says, publish, put_back, put_the_disk_back, save,
+};
 use crate::lone::{log, readiness, run_on, says};
 use crate::restoring::restore;
 use crate::service::{SMALL, Service, Shape, eventually};
@@ -36,7 +38,9 @@ fn newcomer(service: &Service) -> Client {
 }
 
 async fn token(service: &Service) -> String {
-    service.get("alice", "/v1/batches").await.headers[MARK_HEADER].to_str().unwrap().to_owned()
+    let url = format!("{}/v1/batches", newcomer(service).leader().await.unwrap());
+    let answer = reqwest::Client::new().get(url).bearer_auth(service.token("alice")).send().await;
+    answer.unwrap().headers()[MARK_HEADER].to_str().unwrap().to_owned()
 }
 
 async fn show(service: &Service, token: &str) -> u16 {
@@ -222,38 +226,50 @@ async fn so_it_does_if_the_bucket_has_a_new_address() {
         newcomer(&service).skip(0).await.unwrap();
     }
     eventually("the alarm", async || {
-        show(&service, &former).await == 503 && log(first).contains(BEHIND)
+        show(&service, &former).await == 503 && log(first).contains(FOUNDED_AGAIN)
     })
     .await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_client_stops_another_services_backup_that_a_new_machine_has_restored() {
+async fn a_coordinator_refuses_another_services_backup_that_a_new_machine_has_restored() {
     let shape = || Shape { workers: 0, ..SMALL };
     let other = Service::start(shape()).await;
     let service = Service::start(shape()).await;
     let [wrong, right] = [&other, &service].map(|it| {
         it.folder.run(0, "backup --dir cluster/coordinator-0 --out backup");
-        it.folder.path("backup")
+        it.folder.path("backup").display().to_string()
     });
-    let (former, process) = (token(&service).await, &service.cluster.coordinators[0].process);
-    let restore = async |flags: &str| {
-        service.folder.run(0, &format!("restore --dir cluster/coordinator-0 {flags}"));
-        process.restart().unwrap();
-        newcomer(&service).skip(0).await.unwrap();
-        let status = show(&service, &former).await;
-        process.kill();
-        status
+    let (former, coordinator) = (token(&service).await, &service.cluster.coordinators[0]);
+    let restore = |status, flags: &str| {
+        coordinator.process.kill();
+        let report =
+            service.folder.run(status, &format!("restore --dir cluster/coordinator-0 {flags}"));
+        coordinator.process.restart().unwrap();
+        report["deployment"].as_str().unwrap_or_default().to_owned()
     };
-    let anew = async |purpose: &str, backup: &std::path::Path| {
-        process.kill();
+    let anew = |status, flags: String| {
+        coordinator.process.kill();
         lose_disk(&service, 0);
-        restore(&format!("{purpose} --from {}", backup.display())).await
+        restore(status, &flags)
     };
-    assert_eq!(anew("--replace", &wrong).await, 503);
-    assert_eq!(restore("--accept-loss").await, 200, "the operator may have meant it");
-    assert_eq!(anew("--rehearsal", &wrong).await, 200);
-    assert_eq!(anew("--replace", &right).await, 200);
+    let serves = async || {
+        newcomer(&service).skip(0).await.unwrap();
+        assert_eq!(show(&service, &former).await, 200);
+    };
+    anew(2, format!("--replace --from {wrong} --receipt-key cluster/config/{RECEIPT_KEY}"));
+    let theirs = anew(0, format!("--replace --from {wrong}"));
+    says(coordinator, WRONG_BACKUP).await;
+    restore(0, &format!("--deployment {theirs}"));
+    serves().await;
+
+    anew(0, format!("--rehearsal --from {wrong}"));
+    serves().await;
+    restore(0, "--replace");
+    says(coordinator, WRONG_BACKUP).await;
+
+    anew(0, format!("--replace --from {right}"));
+    serves().await;
 }
 
 /// Its records name no receipt key, but its receipts do.
@@ -264,25 +280,26 @@ async fn so_it_does_an_earlier_versions_backup_unless_that_has_its_receipt_key()
     let mut tar = Command::new("tar");
     let tar = tar.args(["xzof", stored, "backup"]).current_dir(service.folder.path(""));
     assert!(tar.status().unwrap().success());
-    let process = &service.cluster.coordinators[0].process;
-    let answer_after_a_restore = async || {
-        let former = token(&service).await;
-        process.kill();
+    let coordinator = &service.cluster.coordinators[0];
+    let restore = || {
+        coordinator.process.kill();
         lose_disk(&service, 0);
         service.folder.run(0, "restore --dir cluster/coordinator-0 --replace --from backup");
-        process.restart().unwrap();
-        newcomer(&service).circuits().await.unwrap();
-        show(&service, &former).await
+        coordinator.process.restart().unwrap();
     };
-    assert_eq!(answer_after_a_restore().await, 503);
+    restore();
+    says(coordinator, WRONG_BACKUP).await;
 
-    process.kill();
+    coordinator.process.kill();
     lose_disk(&service, 0);
     let key = service.folder.path("backup").join(RECEIPT_KEY);
     fs::copy(key, service.cluster.credentials.file(RECEIPT_KEY)).unwrap();
     start_with_found(&service, 0);
     newcomer(&service).skip(0).await.unwrap();
-    assert_eq!(answer_after_a_restore().await, 200, "that one was founded by mistake");
+    let mistaken = token(&service).await;
+    restore();
+    newcomer(&service).circuits().await.unwrap();
+    assert_eq!(show(&service, &mistaken).await, 200, "that one was founded by mistake");
 }
 
 #[tokio::test]
