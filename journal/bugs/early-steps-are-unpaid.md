@@ -25,6 +25,7 @@ shardproof-lab simulate-fleet --scenario clean --jobs 2 --upload-ms 19000 --chun
 | 2^30 | 19 s, as on real machines | 48.5, 48.6 | 53.4, 53.6 | **10%** |
 
 So it stays. An earlier run of the model had shown 2% and less, with one seed and three jobs, and with every loaded run still counted as resumed. On 32 real cores, starting at the submission cost 4% at 2^22 gates with an upload of 0.25 s.
+For the figures above, only an inherited run counted as resumed, as it would with no early start. That line must not stay: the run of a recovered upload is not inherited, though its first barrier was asked, and `crash_points.rs` then finds `wires` done twice.
 The model's witness arrives in eight even parts, each of whole chunks. A batch that is one stack of witnesses completes no chunk until its last witness has arrived, and gains less.
 
 ## Fix

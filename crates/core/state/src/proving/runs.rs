@@ -224,7 +224,7 @@ impl Proving {
             let signers = &run.journal().signers() | &run.journal().earlier_signers();
             let convicts = &signers & &self.convicts;
             run.journal().whole_records().for_each(|record| self.keep_signatures(id, &record));
-            self.insert(run, places).is_resumed = self.inherited.contains(&id);
+            self.insert(run, places).is_resumed = true;
             self.with_run(id, |run| {
                 run.acknowledge();
                 convicts.into_iter().for_each(|convict| run.strike(convict));
