@@ -7,12 +7,13 @@ use std::path::Path;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use futures::future::FusedFuture;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use shardproof_protocol::Address;
+use tempfile::TempDir;
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::sleep;
 
@@ -63,6 +64,7 @@ pub struct Local {
     escaped_in: Mutex<Option<Duration>>,
     _keeper: JoinSet<()>,
     _seaweedfs: Option<Lone>,
+    _workers_folders: Option<TempDir>,
 }
 
 impl Local {
@@ -112,6 +114,7 @@ impl Local {
             leader = operator.leader() => leader?,
             stopped = cluster.first_to_stop() => bail!("a coordinator stopped:\n{}", stopped.process.last_words()),
         };
+        let folders = options.plays_tape().then(|| keep_workers_in_memory(dir)).transpose()?;
         let cast = Cast::new(options, dir);
         cluster.fleet.add((0..options.seats()).map(|seat| cast.role(seat)).collect())?;
         let mut keeper = JoinSet::new();
@@ -128,6 +131,7 @@ impl Local {
             escaped_in,
             _keeper: keeper,
             _seaweedfs: seaweedfs,
+            _workers_folders: folders,
         })
     }
 
@@ -313,6 +317,14 @@ impl Local {
         *self.blows.lock().expect("counting cannot panic").entry(fault.into()).or_default() +=
             times;
     }
+}
+
+/// Each worker syncs its notes of pay. A thousand would take the one disk from the stores.
+fn keep_workers_in_memory(dir: &Path) -> Result<TempDir> {
+    let folder = TempDir::with_prefix_in("shardproof-", "/dev/shm");
+    let folder = folder.context("taped workers keep their folders in /dev/shm")?;
+    std::os::unix::fs::symlink(folder.path(), dir.join("workers"))?;
+    Ok(folder)
 }
 
 /// Keeps the fleet at its size. A convict's successor has its role, so liars do not run out.

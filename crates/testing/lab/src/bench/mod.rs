@@ -265,8 +265,7 @@ async fn time(rig: &Arc<Rig>, roster: &Roster) -> Result<Timings> {
     let jobs: Vec<_> = options.senders().iter().enumerate().filter_map(plan).collect();
     ensure!(!jobs.is_empty(), "no job falls to this part; raise --jobs");
     let timed = rig.run(Phase { name: "job", jobs, is_timed: true, arrivals, strike_within });
-    let is_played = options.reel.as_ref().is_some_and(|reel| !reel.is_recording);
-    let Some(local) = rig.local.as_ref().filter(|_| is_played) else {
+    let Some(local) = rig.local.as_ref().filter(|_| options.plays_tape()) else {
         return Ok(Timings { clean, capacity, rate, timed: timed.await?, costs: None });
     };
     let mut ledger = Ledger::open(local.cluster.clone(), rig.operator.clone()).await;

@@ -395,6 +395,10 @@ impl Options {
         self.cluster.attackers.unwrap_or(usual)
     }
 
+    pub(super) fn plays_tape(&self) -> bool {
+        self.reel.as_ref().is_some_and(|reel| !reel.is_recording)
+    }
+
     pub(super) fn has_faults(&self) -> bool {
         !matches!(self.scenario, Scenario::Clean | Scenario::Burst) || self.cluster.flood > 0
     }
