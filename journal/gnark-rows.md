@@ -22,6 +22,23 @@ The lookup is `(tag, tag·cell)`, so that an idle cell needs no selector of its 
 The conversion read only .r1cs files, and SP1's wrapper would be one of 9.6 GB. It now takes any `Constraints`, which gives a constraint by its place. gnark's file is mapped and read in place, with 16 bytes kept for each constraint.
 The calls go through a trait object, so that the converter is compiled once.
 
+A chain of Poseidon2 hashes with long sums converted in 270 MB from a file of 67 MB, and in 516 MB from one of 268 MB. That is on two threads, and counts the mapped file. It took 58 µs of CPU for each constraint. SP1's wrapper itself has not been tried.
+
+## CPU
+
+The aim was half of the CPU of gnark's Groth16, with IFMA. **Two circuits of six meet it.** [The manual](../docs/gnark.md#cpu-against-gnarks-groth16) has the medians and the method. The machine's load was two to three times its cores.
+
+| least and most of three runs | Groth16 | `prove`, IFMA | `prove`, AVX2 | of which the importer, once |
+|---|---|---|---|---:|
+| Poseidon2 | 2.08 to 2.17 | 0.42 to 0.57 | 0.60 to 0.75 | 0.2 |
+| ECDSA | 7.22 to 7.81 | 2.54 to 3.16 | 4.05 to 4.84 | 0.6 |
+| A pairing | 27.1 to 30.9 | 14.6 to 16.0 | 20.9 to 24.8 | 3.0 |
+| Keccak | 5.77 to 6.51 | 2.98 to 3.13 | 3.91 to 4.53 | 0.8 |
+| SHA-256 | 3.77 to 4.31 | 2.27 to 2.65 | 3.37 to 3.70 | 0.6 |
+| 4,096 bits | 2.58 to 3.14 | 2.53 to 2.86 | 4.05 to 5.13 | 0.4 |
+
+The trial's ratios were 0.23 to 0.46. It left out the importer, which is about a fifth of `prove`, and its circuits were larger, so that tables and keys counted for less.
+
 ## The adapters' seal
 
 The trial would put a nonce and a position in the seal. It is simpler to pass the proof's whole statement, and have the adapter look for the witness that the call stands for. One seal then serves a whole span, and SP1's nonce needs no field.
@@ -30,5 +47,7 @@ To check `RiscZeroAdapter`'s hashing, a test receipt from RISC Zero's repository
 
 ## Left to try
 
+- `prove` and `submit` remove the challenge again at each call. The profile is flat, so the gain would come from keeping the definitions of the new wires.
+- Long products could be tested at `2n − 1` points, or by Karatsuba's method, in place of `n²` products.
 - A range check of fewer bits than the table has reads both `limb` and `2^s·limb`, and the second takes a row. A table of their intersection would need none.
 - A table's entries have rows of their own, which are 90% of one block of SHA-256. With one more column they could ride in other rows.
