@@ -1,5 +1,7 @@
 # Work that no proof vouches for, and work that is done twice
 
+Only proved runs are still sampled. Any other is [now replayed in full](bugs/false-steps-are-paid.md#large-runs-the-full-replay).
+
 ## Sampling before the receipt
 
 Nothing is checked until a proof fails. So in a run that was cancelled or timed out, garbage looked like work: a market either paid for it, or paid no honest worker there.

@@ -25,6 +25,17 @@ No fix keeps the other promises. A tenant can cancel and retry faster than the l
 We took the brake out, on real processes with etcd and Garage. The bucket refused to archive receipts, and a tenant cancelled and retried eight batches for 90 s.
 With the brake, etcd stayed at 2,671 keys from the tenth second on. Without it, etcd had 12,093 keys, and gained two with each retry. A full etcd stops every tenant, so the brake stays.
 
+[The full replay](false-steps-are-paid.md#large-runs-the-full-replay) of an unproved run can wait long for idle cores. So such a run, and a later proof that waits with it, do not count toward that refusal.
+They count toward the other brake, by which a tenant's jobs are acknowledged but stay queued: a run of 256 chunks as one of its 256, and one of up to 64 chunks as a quarter.
+
+We looked again for a way to do with no brake, and built none of these.
+
+| option | why not |
+|---|---|
+| Past the bound, let a cancelled run go on, so that its proof vouches for its answers | A false witness gives an unproved run whatever the fleet does. |
+| Move waiting journals to the bucket | It only moves the bound, since the witnesses must stay too. And the loss of a blob would then free a liar. |
+| Past the bound, sample again | That pays for lies. |
+
 `no_batch_waits_for_the_audits_of_earlier_ones` is expected to fail.
 
 ## `queue_full` means too many unfinished batches or uploads: open

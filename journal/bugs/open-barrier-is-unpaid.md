@@ -12,7 +12,7 @@ Our first version drew one sample from all of a worker's lines. A test of the fi
 
 **In the same audit.** Only whole attempts were checked, so in a run that ended halfway a false round was found only by the sample's luck. The audit now makes the checks that the attempt allows, and replays each chunk that fails one.
 
-**What is left.** Answers that a leader had not recorded when it died have no line, if the run ends before they come again. [Early steps](early-steps-are-unpaid.md) were another such case. In an unproved run, a lie that no check can show yet is still only sampled. To replay them all would be to compute the proof.
+**What is left.** Answers that a leader had not recorded when it died have no line, if the run ends before they come again. [Early steps](early-steps-are-unpaid.md) were another such case. An unproved run is [now replayed in full](false-steps-are-paid.md#large-runs-the-full-replay).
 
 **Cost.** A new kind of entry in the journal. A run that ends in its first barrier now needs an audit, of one step for each worker.
 

@@ -79,6 +79,7 @@ def play(stage, rng, act):
     stage.node.behind = 0
     stop.set()
     until("each batch is published", lambda: not any(it.is_alive() for it in senders))
+    time.sleep(305)  # The receipt for lots that were out when their leader died can take five minutes.
 
 
 def main(stage, rng, acts):

@@ -493,7 +493,7 @@ class History(View):
                     ("used", "used_hedge", "redone")
                     if behaviour == "garbage"
                     else ("used", "used_hedge")
-                    if receipt["proved"] and re.search("lie:|false-selectors", behaviour)
+                    if re.search("lie:|false-selectors", behaviour)
                     else ()
                 )
                 if behaviour == "false-lot" and any(

@@ -3,8 +3,10 @@
 //! The simulator supplies its own, and replays a seed exactly. That holds only while a term has no
 //! other source of chance: every `select!` in it is `biased`, and no hash map's order is used.
 
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, SystemTime};
 
+use rayon::{ThreadPool, ThreadPoolBuilder};
 pub use shardproof_state::instruments::Instruments;
 
 /// A computation that must not hold up the runtime.
@@ -20,6 +22,11 @@ pub trait Host: Send + Sync {
 
     /// Starts `work` where it holds up no async task. `cost` is a guess at its time on one core.
     fn spawn_blocking(&self, cost: Duration, work: Work);
+
+    /// The same machine, with only the cores that nothing else wants, if it can tell those.
+    fn idle_cores(&self) -> Option<Arc<dyn Host>> {
+        None
+    }
 
     /// Whether it runs in real time, so that a lack of CPU can be measured.
     fn is_real(&self) -> bool {
@@ -46,5 +53,49 @@ impl Host for OperatingSystem {
 
     fn spawn_blocking(&self, _: Duration, work: Work) {
         tokio::task::spawn_blocking(work);
+    }
+
+    fn idle_cores(&self) -> Option<Arc<dyn Host>> {
+        Some(Arc::new(IdleCores))
+    }
+}
+
+struct IdleCores;
+
+impl Host for IdleCores {
+    fn wall_clock(&self) -> Duration {
+        OperatingSystem.wall_clock()
+    }
+
+    fn seed(&self) -> [u8; 32] {
+        OperatingSystem.seed()
+    }
+
+    fn spawn_blocking(&self, _: Duration, work: Work) {
+        IDLE_THREADS.spawn(work);
+    }
+}
+
+/// A quarter of the cores, since a container's quota counts their time whatever their priority.
+static IDLE_THREADS: LazyLock<ThreadPool> = LazyLock::new(|| {
+    let pool = ThreadPoolBuilder::new().num_threads(rayon::current_num_threads().div_ceil(4));
+    // On other systems this would apply to the whole process.
+    #[cfg(target_os = "linux")]
+    let pool = pool.start_handler(|_| _ = rustix::process::nice(19));
+    pool.thread_name(|_| "replay".into()).build().expect("the process can start threads")
+});
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn idle_work_and_all_that_it_forks_has_the_lowest_priority() {
+        let priority = || rustix::process::getpriority_process(None).unwrap();
+        let (own, (to, found)) = (priority(), std::sync::mpsc::channel());
+        let work = move || to.send(rayon::broadcast(|_| priority())).unwrap();
+        OperatingSystem.idle_cores().unwrap().spawn_blocking(Duration::ZERO, Box::new(work));
+        assert!(found.recv().unwrap().iter().all(|&it| it == 19));
+        assert_eq!(priority(), own);
     }
 }

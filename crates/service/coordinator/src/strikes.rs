@@ -94,6 +94,7 @@ mod tests {
             calculated: None,
             fork: None,
             began: 0,
+            replayed: None,
             tenant: "alice".into(),
             batch: 0,
             first_receipt: 0,

@@ -123,6 +123,13 @@ pub struct Outcome {
 /// What a run learns from a computation.
 pub struct Computed(pub(crate) Learnt);
 
+impl Computed {
+    /// The true answer to the request that it has [settled](Computation::settle), unless that is a refusal.
+    pub fn truth(self) -> Option<Bytes> {
+        if let Learnt::Settled { truth, .. } = self.0 { Some(truth) } else { None }
+    }
+}
+
 pub(crate) enum Learnt {
     Combined(Passed, Vec<Pin>, Stand),
     Diagnosed(Diagnosis),

@@ -1,8 +1,8 @@
-//! Answers that no verified proof vouches for are sampled before they are paid.
+//! Answers that no verified proof vouches for are checked before they are paid: those of a proved run
+//! by samples, and those of any other by [replaying them all](super::replays).
 //!
-//! Every worker whose pay depends on a sample gets one. Whoever ends a run decides that it needs an
-//! audit, so audits run one at a time, and the tenant with the most allowance left goes first. The
-//! allowance also limits the samples on which no pay depends.
+//! Whoever ends a run decides that it needs an audit, so audits run one at a time, and the tenant with
+//! the most allowance left goes first. The allowance also limits the samples on which no pay depends.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -12,7 +12,7 @@ use shardproof_protocol::Id;
 
 use super::{
     Proving,
-    tasks::{Audit, Audited, Clearance, Lack, Work},
+    tasks::{Audit, Audited, Clearance, Lack, Sitting, Work},
 };
 use crate::{
     records::{Journal, Stored},
@@ -91,7 +91,7 @@ fn price(journal: &Journal) -> Time {
 impl Proving {
     /// A run's witness outlives its job, if it may be needed for an audit or a trial.
     pub fn uploads_in_use(&self) -> impl Iterator<Item = Id> {
-        let failures = self.failures();
+        let failures = self.failures(|_| true);
         let audited = self.journals.iter().filter(move |&(&run, _)| {
             !self.is_done_with_its_witness(run)
                 && (self.needs_audit(run)
@@ -140,12 +140,14 @@ impl Proving {
         let next = ready.map(|(at, run)| (audits.spent(&self.journals[run], self.now), at, *run));
         let Some((spent, position, run)) = next.min() else { return };
         self.audits.due.remove(position);
-        self.audits.is_busy = true;
-        let journal = self.journals[&run].clone();
+        let (journal, doubts) = (self.journals[&run].clone(), self.sliceless_doubts_of(run));
+        let is_tried = journal.record.replayed.as_ref().is_some_and(|it| it.is_tried);
         let audit = Audit {
             run,
             liars: self.convicts.clone(),
-            doubts: self.sliceless_doubts_of(run),
+            quick: self.rules.quick_replay,
+            sitting: (is_tried && doubts.is_empty()).then(Sitting::default),
+            doubts,
             allowance: ((TIME_TO_REFILL - spent) / price(&journal)) as usize,
             is_paid: self.audits.is_paid(run),
             is_explained: self.audits.explained.contains(&run),
@@ -154,21 +156,43 @@ impl Proving {
             seed: self.rng.random(),
             journal,
         };
-        self.spawn(run, Work::Audit(Box::new(audit)));
+        if audit.sitting.is_some() {
+            self.replays.add(self.now, audit);
+            self.start_turn();
+        } else {
+            self.audits.is_busy = true;
+            self.spawn(run, Work::Audit(Box::new(audit)));
+        }
     }
 
     pub(super) fn audited(&mut self, audit: &Audit, audited: Audited) {
-        let Audited { convictions, clearance, samples, lacks, lost, lost_keys } = audited;
+        let Audited { rest, replayed, convictions, clearance, samples, lacks, lost, lost_keys } =
+            audited;
         let &Audit { run, ref journal, ref stand_in, .. } = audit;
-        let spent = self.audits.spent(journal, self.now) + samples as Time * price(journal);
-        let refilled_at = self.now + spent.min(TIME_TO_REFILL);
-        self.audits.refilled_at.insert(journal.record.tenant.clone(), refilled_at);
-        self.audits.end(audit);
+        if audit.sitting.is_some() {
+            self.replays.end_turn(run, rest.is_none());
+        } else {
+            let spent = self.audits.spent(journal, self.now) + samples as Time * price(journal);
+            let refilled_at = self.now + spent.min(TIME_TO_REFILL);
+            self.audits.refilled_at.insert(journal.record.tenant.clone(), refilled_at);
+            self.audits.end(audit);
+        }
         self.convict(convictions);
+        replayed.into_iter().for_each(|replayed| self.record_replayed(run, replayed));
         lost_keys.into_iter().for_each(|key| self.key_recalls.seek(key, run, self.now));
         let is_unsolved = self.audits.unsolved.contains(&run);
         let is_lacked = lacks.is_some() && stand_in.is_none() && !is_unsolved;
-        if is_lacked && self.recall_slices(run, lost) {
+        if rest.is_some() {
+            // Workers keep their slices for far less long than the turns may take.
+            if stand_in.is_none() && !is_unsolved {
+                self.recall_slices(run, lost);
+            }
+            self.replays.add(self.now, Audit { sitting: rest, ..audit.clone() });
+            return self.start_turn();
+        }
+        self.start_turn();
+        let has_recalled = audit.sitting.is_some() && self.awaits_spares(run);
+        if is_lacked && (self.recall_slices(run, lost) || has_recalled) {
             return self.audits.enqueue(run);
         }
         match lacks {
@@ -189,10 +213,8 @@ impl Proving {
             _ if audit.is_paid => self.drop_journal(run, Vec::new()),
             _ => {
                 self.slice_waits.remove(&run);
-                let Clearance { passed, untried: untriable, .. } = clearance;
-                self.audits
-                    .cleared
-                    .insert(run, Clearance { passed, untried: [].into(), untriable });
+                let (untried, untriable) = ([].into(), clearance.untried);
+                self.audits.cleared.insert(run, Clearance { untried, untriable, ..clearance });
                 self.account(run);
             }
         }

@@ -137,7 +137,8 @@ impl Proving {
     /// Whether it has a task that those must wait for.
     pub(super) fn awaits_work(&self, run: Id) -> bool {
         let is_excused = |task| self.overdue.contains(&run) && self.key_waits.contains_key(task);
-        self.tasks.iter().any(|(task, (of, _))| *of == run && !is_excused(task))
+        self.replays.has(run)
+            || self.tasks.iter().any(|(task, (of, _))| *of == run && !is_excused(task))
             || self.has_false_lot(run)
     }
 

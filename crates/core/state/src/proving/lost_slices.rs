@@ -5,13 +5,16 @@
 //! If a trial is still open then, its suspects are not paid, and the run is *unsolved*: its journal
 //! stays after the receipt, for as long as it takes.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use shardproof_circuit::Digest;
 use shardproof_protocol::Id;
 
 use super::{Proving, tasks::Clearance};
-use crate::{records::RunRecord, time::Time};
+use crate::{
+    records::{Journal, RunRecord},
+    time::Time,
+};
 
 /// An unproved run whose audit has lacked a slice.
 pub struct SliceWait {
@@ -23,6 +26,13 @@ pub struct SliceWait {
     tried: BTreeSet<Id>,
     /// Whether the audit is being repeated.
     pub is_resumed: bool,
+}
+
+/// Unproved runs, by tenant. Hundreds may wait for their replays for an hour.
+#[derive(Default)]
+pub struct Failures<'a> {
+    by_batch: BTreeMap<(&'a str, u64), Vec<Id>>,
+    by_statement: BTreeMap<(&'a str, Digest), Vec<Id>>,
 }
 
 /// Whether `other` may have the same witness.
@@ -92,20 +102,28 @@ impl Proving {
         }
     }
 
-    /// The runs that have ended with no proof. A tab that is open has no audit to wait for.
-    pub(super) fn failures(&self) -> Vec<(Id, &RunRecord)> {
-        let all = self.journals.iter().map(|(&run, journal)| (run, &journal.record));
-        all.filter(|(run, it)| it.proved == Some(false) && !self.open_tabs.contains_key(run))
-            .collect()
+    /// Some of the runs that have ended with no proof. A tab that is open has no audit to wait for.
+    pub(super) fn failures(&self, is_meant: impl Fn(Id) -> bool) -> Failures<'_> {
+        let mut all = Failures::default();
+        for (&run, Journal { record, .. }) in &self.journals {
+            if record.proved == Some(false) && !self.open_tabs.contains_key(&run) && is_meant(run) {
+                all.by_batch.entry((&record.tenant, record.batch)).or_default().push(run);
+                all.by_statement.entry((&record.tenant, record.statement)).or_default().push(run);
+            }
+        }
+        all
     }
 
     /// Whether this run is proved, and must wait for the audit of one of those. That may need its
     /// witness, and may convict its workers. One that waits for another witness may never end.
-    pub(super) fn follows(&self, run: Id, failures: &[(Id, &RunRecord)]) -> bool {
+    pub(super) fn follows(&self, run: Id, failures: &Failures) -> bool {
         let own = &self.journals[&run].record;
+        let of_batch = failures.by_batch.get(&(&own.tenant[..], own.batch));
+        let of_statement = failures.by_statement.get(&(&own.tenant[..], own.statement));
         own.is_proved()
-            && failures.iter().any(|(failed, other)| {
-                let is_same_batch = (other.batch, &other.tenant) == (own.batch, &own.tenant);
+            && of_batch.into_iter().chain(of_statement).flatten().any(|failed| {
+                let other = &self.journals[failed].record;
+                let is_same_batch = other.batch == own.batch;
                 match self.slice_waits.get(failed) {
                     _ if self.has_long_lacked_a_key(*failed) => false,
                     Some(wait) => is_alike(other, own) && !wait.tried.contains(&run),

@@ -15,6 +15,7 @@ mod patience;
 mod pieces;
 mod places;
 mod receipts;
+mod replays;
 mod rolls;
 mod runs;
 mod spares;
@@ -44,7 +45,7 @@ pub use self::{
 };
 use self::{
     audits::Audits, damaged_keys::KeyWait, doubts::Doubt, early::Early, key_recalls::KeyRecalls,
-    lost_slices::SliceWait, receipts::Feed, runs::Live, spares::Spares,
+    lost_slices::SliceWait, receipts::Feed, replays::Replays, runs::Live, spares::Spares,
 };
 use crate::{
     instruments::Instruments,
@@ -74,6 +75,9 @@ pub struct Rules {
     pub starts_early: bool,
     /// How long a receipt waits for the tenant to send a witness again, if its audit lacks a slice.
     pub wait_for_witness: Time,
+    /// An unproved run that should take one core less than this is replayed at once. On a busy machine,
+    /// waiting for idle cores would make it take about a hundred times as long.
+    pub quick_replay: Time,
     /// For the lab.
     pub instruments: Option<Arc<dyn Instruments>>,
 }
@@ -85,6 +89,7 @@ impl Default for Rules {
             grouping: Grouping::Several,
             starts_early: true,
             wait_for_witness: 24 * 3600 * SECOND,
+            quick_replay: SECOND,
             instruments: None,
         }
     }
@@ -156,6 +161,7 @@ pub struct Proving {
     behind_filing: Vec<(Task, accountable::Outcome)>,
     acceptances: VecDeque<(Time, Acceptance)>,
     audits: Audits,
+    replays: Replays,
     /// By the task that waits.
     key_waits: BTreeMap<u64, KeyWait>,
     key_recalls: KeyRecalls,
@@ -229,6 +235,7 @@ impl Proving {
             verdicts,
             acceptances: VecDeque::new(),
             audits: Audits::new(unsolved, first_receipts),
+            replays: Replays::default(),
             feed: Feed::new(history, fork, feed, receipts),
             spares: Spares::default(),
             failed_attempts: 0,
@@ -305,6 +312,7 @@ impl Proving {
                 let Work::Audit(audit) = work else { unreachable!("only an audit gives that") };
                 self.audited(audit, audited);
             }
+            (Err(error), Work::Audit(it)) if it.sitting.is_some() => self.turn_failed(it, error),
             (Ok(Done::Drafted(draft)), _) => self.drafted(*draft),
             (Ok(Done::Signed(receipts)), _) => self.signed(receipts),
             (Err(Setback::Bug(error)), Work::Account(_) | Work::Sign(_)) => {
@@ -402,6 +410,8 @@ impl Proving {
     /// To be called several times a second.
     pub fn tick(&mut self) {
         self.start_audit();
+        self.start_turn();
+        self.review_followers();
         self.release_suspects();
         self.review_rolls();
         self.review_spares();

@@ -25,10 +25,7 @@ impl Proving {
     /// A slice of the task only gives errors. The task is tried again, and holds up no other run's.
     /// A day after its run has ended, it does without the slice.
     pub(super) fn cannot_read(&mut self, mut task: Task, what: String) {
-        let (run, left) = (task.run, self.patience_left(task.run, self.rules.wait_for_witness));
-        let has_ended = self.journals.contains_key(&run) && !self.is_live(run);
-        let is_overdue =
-            has_ended && *self.unread_until.entry(run).or_insert(self.now + left) <= self.now;
+        let (run, is_overdue) = (task.run, self.has_long_been_unread(task.run));
         tracing::warn!(%run, "a slice cannot be read: {what}");
         match &mut task.work {
             Work::Audit(audit) => {
@@ -40,6 +37,13 @@ impl Proving {
             _ if is_overdue => self.finished(task, Err(Setback::Lost(what))),
             _ => self.stall(task, TASK_RETRY_DELAY),
         }
+    }
+
+    /// To be called when one of its slices gives errors. The first call after the run's end starts the day.
+    pub(super) fn has_long_been_unread(&mut self, run: Id) -> bool {
+        let left = self.patience_left(run, self.rules.wait_for_witness);
+        let has_ended = self.journals.contains_key(&run) && !self.is_live(run);
+        has_ended && *self.unread_until.entry(run).or_insert(self.now + left) <= self.now
     }
 
     pub(super) fn record_waits(&mut self) {

@@ -4,7 +4,7 @@
 //! A run that stays unsolved gets a *second receipt* once its trials have been held. That pays the
 //! lines which the first left unchecked, and which are cleared by then.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use shardproof_accountable::{self as accountable, Head};
 use shardproof_protocol::{Address, Id, api::Receipt};
@@ -25,6 +25,8 @@ const ARCHIVE_LAG: u64 = 1024;
 const DRAFTED_CHUNKS: usize = 8192;
 /// The least and the most that one run counts as.
 const CHUNKS_A_RUN: (usize, usize) = (16, 256);
+/// The least that a run counts as while it waits for idle cores, for lots or for its upload's end.
+const CHUNKS_A_SLOW_RUN: usize = 64;
 
 pub struct Feed {
     history: Id,
@@ -34,6 +36,8 @@ pub struct Feed {
     recent: BTreeMap<u64, Stored>,
     /// Runs that are over, and wait for their turn.
     due: VecDeque<Id>,
+    /// Those that last followed another run's audit. That can take long, so they are not looked at as often.
+    following: Vec<Id>,
     /// Some of their journals, with the replies, which then need not be read back from the bucket.
     in_memory: BTreeMap<Id, (accountable::Journal, usize)>,
     /// The runs that have left that queue and are not being signed yet, each with its [`weight`].
@@ -60,6 +64,7 @@ impl Feed {
             head,
             recent,
             due: VecDeque::new(),
+            following: Vec::new(),
             in_memory: BTreeMap::new(),
             drafting: BTreeMap::new(),
             drafts: Vec::new(),
@@ -120,18 +125,22 @@ impl Proving {
         if taken >= DRAFTED_CHUNKS || self.feed.due.is_empty() {
             return;
         }
-        let (failures, mut ready) = (self.failures(), Vec::new());
+        let (failures, mut ready, mut following) =
+            (self.failures(|_| true), Vec::new(), BTreeSet::new());
         for &run in &self.feed.due {
             if taken >= DRAFTED_CHUNKS {
                 break;
             }
-            if !self.awaits_tasks(run) && !self.follows(run, &failures) {
+            if self.follows(run, &failures) {
+                following.insert(run);
+            } else if !self.awaits_tasks(run) {
                 taken += weight(&self.journals[&run]);
                 ready.push(run);
             }
         }
         self.feed.drafting.extend(ready.iter().map(|&run| (run, weight(&self.journals[&run]))));
-        self.feed.due.retain(|run| !self.feed.drafting.contains_key(run));
+        self.feed.due.retain(|it| !self.feed.drafting.contains_key(it) && !following.contains(it));
+        self.feed.following.extend(following);
         for run in ready {
             for suspect in self.doubted_without_key(run) {
                 self.audits.cleared.entry(run).or_default().untried.insert(suspect);
@@ -142,6 +151,13 @@ impl Proving {
             let account =
                 Account { run, journal: self.journals[&run].clone(), in_memory, clearance, first };
             self.spawn(run, Work::Account(Box::new(account)));
+        }
+    }
+
+    pub(super) fn review_followers(&mut self) {
+        if !self.feed.following.is_empty() {
+            self.feed.due.extend(self.feed.following.drain(..));
+            self.start_drafts();
         }
     }
 
@@ -252,19 +268,35 @@ impl Proving {
 
     /// Bounds what ended runs keep in the metadata store, where `keep` receipts are to stay. Returns
     /// each tenant's runs that wait for their receipts.
+    ///
+    /// Those that are expected to wait long get no batch refused. But nothing else bounds their records
+    /// and witnesses, so they count as unproved by their size: from a quarter of a run to a whole one.
     pub fn hold_back(&mut self, keep: u64) -> BTreeMap<String, Unpaid> {
         self.feed.room = keep.saturating_add(ARCHIVE_LAG);
-        let mut unpaid = BTreeMap::<_, Unpaid>::new();
+        let mut unpaid = BTreeMap::<_, (Unpaid, usize)>::new();
         // An unsolved run has its receipt, and may keep its journal for ever.
         let waiting = self.journals.iter().filter(|(run, _)| !self.audits.unsolved.contains(run));
-        let ended = waiting.filter_map(|(_, it)| Some((&it.record.tenant, it.record.proved?)));
-        for (tenant, is_proved) in ended.chain(self.early.specs().map(|it| (&it.job.tenant, false)))
-        {
-            let own = unpaid.entry(tenant).or_default();
-            own.runs += 1;
-            own.unproved += usize::from(!is_proved);
+        let is_slow = |run| self.is_replayed_in_turns(run) || self.open_tabs.contains_key(&run);
+        let slow = self.failures(is_slow);
+        for (&run, journal) in waiting.filter(|(_, it)| it.record.proved.is_some()) {
+            let (own, slow_chunks) = unpaid.entry(&journal.record.tenant).or_default();
+            if is_slow(run) {
+                *slow_chunks += weight(journal).max(CHUNKS_A_SLOW_RUN);
+            } else if !self.follows(run, &slow) {
+                own.runs += 1;
+                own.unproved += usize::from(!journal.record.is_proved());
+            }
         }
-        unpaid.into_iter().map(|(tenant, own)| (tenant.clone(), own)).collect()
+        for spec in self.early.specs() {
+            unpaid.entry(&spec.job.tenant).or_default().1 += CHUNKS_A_SLOW_RUN;
+        }
+        let sum = |(tenant, (own, slow_chunks)): (&String, (Unpaid, usize))| {
+            (
+                tenant.clone(),
+                Unpaid { unproved: own.unproved + slow_chunks / CHUNKS_A_RUN.1, ..own },
+            )
+        };
+        unpaid.into_iter().map(sum).collect()
     }
 
     /// Where the feed of receipts ends.

@@ -3,7 +3,10 @@
 //! A task's result depends only on the task and on immutable blobs, so it can be run again.
 #![allow(missing_docs, reason = "most fields are named after their types")]
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use shardproof_accountable::{
@@ -19,9 +22,10 @@ use super::{Conviction, Places};
 use crate::{
     instruments::Instruments,
     proofs::Proved,
-    records::{DoubtRecord, FeedHead, Journal, Manifest, RunInputs, Stored},
+    records::{DoubtRecord, FeedHead, Journal, Manifest, Replayed, RunInputs, Stored},
     setback::KeyName,
     spec::RunSpec,
+    time::Time,
 };
 
 /// Work for one run.
@@ -53,7 +57,7 @@ pub enum Work {
     KeepSpare(String, Bytes),
     /// Store a proof.
     Prove(RunSpec, Arc<Assignment>, Box<VerifiedProof>),
-    /// Sample the answers that no proof vouches for.
+    /// Check the answers that no proof vouches for.
     Audit(Box<Audit>),
     /// Read a key that an audit lacked.
     AwaitKey(KeyName),
@@ -177,7 +181,8 @@ pub struct Issued {
     pub digest: Digest,
 }
 
-/// Work that holds the trials of a run that has ended, and takes its samples.
+/// Work that holds the trials of a run that has ended. It then samples a proved run, and replays any other.
+#[derive(Clone)]
 pub struct Audit {
     pub run: Id,
     pub journal: Journal,
@@ -186,6 +191,10 @@ pub struct Audit {
     pub doubts: Vec<DoubtRecord>,
     /// After so many samples, it takes only those on which a worker's pay depends.
     pub allowance: usize,
+    /// As [`Rules::quick_replay`](super::Rules::quick_replay).
+    pub quick: Time,
+    /// If the trials have been held, so that this is one turn of the replay.
+    pub sitting: Option<Sitting>,
     /// Whether the run has its last receipt. It then holds its trials, and takes no samples.
     pub is_paid: bool,
     /// Whether this leader's blame has found that the run's last proof failed for its witness.
@@ -198,13 +207,28 @@ pub struct Audit {
     pub seed: [u8; 32],
 }
 
+/// What one turn of an audit hands on to the next.
+#[derive(Clone, Default)]
+pub struct Sitting {
+    /// Those whom a trial might have convicted, if it had not lacked this.
+    pub untried: BTreeMap<Address, Lack>,
+    /// The chunks that could not be replayed.
+    pub lacked: BTreeMap<u32, Lack>,
+    /// The true answers where replies were lost, by barrier and chunk. One that could not be had is empty.
+    pub recomputed: BTreeMap<usize, Vec<Bytes>>,
+}
+
 #[derive(Default)]
 pub struct Audited {
+    /// If it needs another turn. Its clearance and what it lacks then mean nothing yet.
+    pub rest: Option<Sitting>,
+    /// To be recorded, if it goes in turns.
+    pub replayed: Option<Replayed>,
     pub convictions: Vec<Conviction>,
     pub clearance: Clearance,
-    /// How many it took.
+    /// How many it took. A chunk that is replayed counts as one.
     pub samples: usize,
-    /// What a trial lacked, or every possible sample of some worker.
+    /// What a trial lacked, or a chunk's replay, or every possible sample of some worker.
     pub lacks: Option<Lack>,
     /// The slices that it could not read.
     pub lost: Vec<Slices>,
@@ -221,13 +245,27 @@ pub struct Clearance {
     pub untried: BTreeSet<Address>,
     /// Those whose trials can never be held. They are paid only for what is known to be true.
     pub untriable: BTreeSet<Address>,
+    /// The lines of an unproved run that could not be replayed. None of them may be paid.
+    pub unreplayed: BTreeSet<LineName>,
+}
+
+/// A worker, a chunk and a barrier.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct LineName(Address, u32, usize);
+
+impl From<&Line<'_>> for LineName {
+    fn from(line: &Line) -> Self {
+        Self(line.worker, line.chunk, line.barrier)
+    }
 }
 
 impl Clearance {
     pub fn covers(&self, line: &Line) -> bool {
         let is_in_doubt = self.untried.contains(&line.worker)
             || self.untriable.contains(&line.worker) && line.testimony().is_some();
-        !is_in_doubt && (!line.needs_sample() || self.passed.contains(&line.worker))
+        let has_passed =
+            self.passed.contains(&line.worker) && !self.unreplayed.contains(&line.into());
+        !is_in_doubt && (!line.needs_sample() || has_passed)
     }
 }
 

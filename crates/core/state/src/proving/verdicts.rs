@@ -114,14 +114,14 @@ impl Proving {
 
     /// The oldest verdicts of the metadata store, if they fill a page. They stay until the runs that
     /// began before them have their receipts, so that those runs need no page to know their convicts.
-    /// A run that lacks a key may never have one, and is not waited for.
+    /// A run that lacks a key may never have one, and is not waited for. Nor is a long replay.
     pub fn verdict_shelf(&self) -> Option<Shelf> {
         let earlier = self.verdicts.runs_before_next_page(|| self.journals())?;
         let is_paid = |run| !self.journals.contains_key(run) || self.audits.unsolved.contains(run);
-        let mut keyless = self.failures();
-        keyless.retain(|(failed, _)| self.lacks_a_key(*failed));
-        let awaits_key = |run| self.lacks_a_key(run) || self.follows(run, &keyless);
-        earlier.iter().all(|run| is_paid(run) || awaits_key(*run)).then(|| self.verdicts.shelf())
+        let is_slow = |run| self.lacks_a_key(run) || self.is_replayed_in_turns(run);
+        let slow = self.failures(is_slow);
+        let is_excused = |run| is_slow(run) || self.follows(run, &slow);
+        earlier.iter().all(|run| is_paid(run) || is_excused(*run)).then(|| self.verdicts.shelf())
     }
 
     /// That page is in the archive. Verdicts that do not fit in the first commit follow it, or are

@@ -1,5 +1,7 @@
 //! What proving records.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use shardproof_accountable::{self as accountable, Body, Head, Record, Testimony};
@@ -48,6 +50,20 @@ pub struct RunRecord {
     /// It is zero if that was before format 10.
     #[serde(deserialize_with = "none_at_the_end")]
     pub began: Time,
+    /// If it has no proof, and its audit goes on in turns.
+    #[serde(deserialize_with = "none_at_the_end")]
+    pub replayed: Option<Replayed>,
+}
+
+/// How far the audit of an unproved run has come.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Replayed {
+    /// Whether all its trials have been held.
+    pub is_tried: bool,
+    /// How many answers of its journal could be replayed. If that changes, it begins again.
+    pub answers: u64,
+    /// In each of these, every such answer is true or a convict's.
+    pub chunks: BTreeSet<u32>,
 }
 
 /// Enough to replay a run's requests once its job has moved on.
@@ -81,6 +97,7 @@ impl RunRecord {
             calculated: spec.calculated.as_deref().cloned(),
             fork: None,
             began: spec.began,
+            replayed: None,
         }
     }
 

@@ -1,5 +1,5 @@
 //! Replaying each request that got different answers, and each chunk that may hide a second liar.
-//! The [samples](super::samples) follow.
+//! The [samples](super::samples) of a proved run follow, or the [replay](super::replay) of all of any other.
 
 use std::sync::Arc;
 
@@ -7,7 +7,11 @@ use shardproof_accountable::{Assignment, Computation, Journal, Request, Run, Tes
 use shardproof_protocol::{Id, JobName};
 use shardproof_prover::CutKey;
 
-use super::{court::Court, samples::sample};
+use super::{
+    court::Court,
+    replay::{Survey, replay},
+    samples::sample,
+};
 use crate::{
     Workshop,
     proving::{
@@ -46,20 +50,24 @@ pub(super) async fn audit(task: &Audit, shop: &Workshop) -> Result<Audited, Setb
         Err(lack) => return without(lack),
     };
     let (assignment, has_stand_in) = (run.assignment().clone(), task.stand_in.is_some());
+    let is_first = task.sitting.is_none();
+    let recomputed = task.sitting.as_ref().map(|it| it.recomputed.clone()).unwrap_or_default();
     let read = move || {
         let (journal, assignment) = (run.journal(), run.assignment());
-        let queries = journal.queries(assignment);
+        let queries = journal.queries_with(assignment, &recomputed);
         if has_stand_in && !journal.is_of(assignment, &queries) {
             return None;
         }
         let trials =
             || (journal.disputes(assignment, &queries), journal.inquiries(assignment, is_proved));
-        Some(((has_failed || !is_proved).then(trials).unwrap_or_default(), queries, run))
+        let trials = (is_first && (has_failed || !is_proved)).then(trials).unwrap_or_default();
+        let survey = (!is_proved).then(|| Survey::of(journal, assignment, &queries));
+        Some((trials, survey, queries, run))
     };
     let is_asked =
         |it: &Request| assignment.request(it.place.chunk, &it.query).digest() == it.digest();
     let fits_doubts = !has_stand_in || doubts.iter().all(|(request, _)| is_asked(request));
-    let Some(((disputes, inquiries), queries, run)) =
+    let Some(((disputes, inquiries), survey, queries, run)) =
         shop.compute(read).await?.filter(|_| fits_doubts)
     else {
         // The stand-in has another witness of the same statement.
@@ -67,7 +75,7 @@ pub(super) async fn audit(task: &Audit, shop: &Workshop) -> Result<Audited, Setb
     };
 
     let mut court = Court::new(shop, places, task);
-    for (request, replies) in doubts {
+    for (request, replies) in doubts.into_iter().filter(|_| is_first) {
         let signers = replies.iter().map(|it| it.worker).collect();
         court
             .judge(signers, Some(Computation::settle(assignment.clone(), request, replies)))
@@ -91,17 +99,24 @@ pub(super) async fn audit(task: &Audit, shop: &Workshop) -> Result<Audited, Setb
         court.weigh(balance, &assignment).await?;
     }
     // An earlier leader may have died in that blame, or a key may have been missing.
-    if ended_in_blame && !task.is_explained && journal.signers().is_disjoint(&court.convicts) {
+    if is_first
+        && ended_in_blame
+        && !task.is_explained
+        && journal.signers().is_disjoint(&court.convicts)
+    {
         court.finish_blame(run).await?;
     }
 
-    // With no proof, a chunk that passes its checks may still be of another witness.
     lines.retain(|line| !task.is_paid && !court.convicts.contains(&line.worker));
     for line in lines.iter_mut().filter(|_| is_proved) {
         let reply = line.unvouched.map(|it| (it.worker(), it.request()));
         line.is_consistent |= reply.is_some_and(|it| inquiries.covered.contains(&it));
     }
-    let mut audited = sample(task, &mut court, lines, &assignment, &queries).await?;
+    let mut audited = match survey {
+        // With no proof, a chunk that passes its checks may still be of another witness.
+        Some(survey) => replay(task, &mut court, lines, (&assignment, &queries, survey)).await?,
+        None => sample(task, &mut court, lines, &assignment, &queries).await?,
+    };
     let Court { convicts, convictions, mut untried, lost, lost_keys, .. } = court;
     untried.retain(|worker, _| !convicts.contains(worker));
     // A true sample in one chunk says nothing of the chunk whose trial is yet to come.

@@ -4,8 +4,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use bytes::Bytes;
 use shardproof_accountable::{
-    Assignment, Balance, Commits, Computation, Computed, Output, Part, Run,
+    Assignment, Balance, Commits, Computation, Computed, Output, Part, Request, Run,
 };
 use shardproof_protocol::Address;
 
@@ -35,7 +36,8 @@ pub struct Court<'a> {
 impl<'a> Court<'a> {
     pub fn new(shop: &'a Workshop, places: Places, audit: &Audit) -> Self {
         let (convicts, is_overdue) = (audit.liars.clone(), audit.is_overdue);
-        let (convictions, untried, lost, lost_keys) = Default::default();
+        let untried = audit.sitting.as_ref().map(|it| it.untried.clone()).unwrap_or_default();
+        let (convictions, lost, lost_keys) = Default::default();
         Self { shop, places, convicts, convictions, untried, lost, lost_keys, is_overdue }
     }
 
@@ -89,6 +91,17 @@ impl<'a> Court<'a> {
     /// Returns what it lacked, if anything.
     pub async fn replay(&mut self, computation: Computation) -> Result<Option<Lack>, Setback> {
         Ok(self.compute(&Compute::new(computation, &self.places)).await?.err())
+    }
+
+    /// The true answer, or what that lacked. A refusal gives no bytes.
+    pub async fn answer(
+        &mut self,
+        assignment: &Arc<Assignment>,
+        request: Request,
+    ) -> Result<Result<Bytes, Lack>, Setback> {
+        let step = Computation::settle(assignment.clone(), request, Vec::new());
+        let computed = self.compute(&Compute::new(step, &self.places)).await?;
+        Ok(computed.map(|it| it.truth().unwrap_or_default()))
     }
 
     /// Takes a run whose last proof has failed as far as its rewind, with no worker's help. It passes

@@ -6,6 +6,7 @@ mod court;
 mod doubt;
 mod early;
 mod inputs;
+mod replay;
 mod samples;
 
 use std::panic::AssertUnwindSafe;
@@ -18,6 +19,7 @@ use shardproof_verifier::parse_public;
 use self::inputs::{fetch, make_spares, read, unread};
 use crate::{
     Workshop, evidence, keys,
+    memory_budget::MemoryBudget,
     panics::Panic,
     proving::{
         Conviction, Places,
@@ -55,13 +57,19 @@ async fn perform(task: &Work, shop: &Workshop) -> Result<Done, Setback> {
         Work::Prove(spec, assignment, proof) => {
             Done::Proved(save_proof(shop, spec, &assignment.public, proof).await?)
         }
+        Work::Audit(it) if it.sitting.is_some() => {
+            // A turn may be starved, so it takes none of the memory for which blame waits.
+            let host = shop.host.idle_cores().unwrap_or(shop.host.clone());
+            let idle = Workshop { host, memory: MemoryBudget::new(), ..shop.clone() };
+            Done::Audited(audit::audit(it, &idle).await?)
+        }
         Work::Audit(it) => Done::Audited(audit::audit(it, shop).await?),
         &Work::AwaitKey(key) => {
             let read = shop.key_blobs.impatient().get(&keys::key(key.digest), key.digest).await;
             read.map(|_| Done::KeyMended).map_err(|error| unread(Some(key), error))?
         }
         Work::KeepKey(key, bytes) => {
-            shop.blobs.put(&keys::key(*key), bytes.clone()).await.map(|()| Done::KeyMended)?
+            shop.blobs.put_back(&keys::key(*key), bytes.clone()).await.map(|()| Done::KeyMended)?
         }
         Work::Account(it) => account::draft(it, shop).await?,
         Work::Sign(it) => account::sign(it, shop).await?,

@@ -1,5 +1,5 @@
-//! Replaying answers against which nothing speaks, and for which nothing vouches. A run with no proof
-//! is replayed chunk by chunk while the allowance lasts. Each worker gets one sample in any case.
+//! Sampling the answers of a proved run's failed attempts, against which nothing speaks and for which
+//! nothing vouches. Each worker whose pay depends on a sample gets one.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -17,11 +17,9 @@ use crate::{
     setback::Setback,
 };
 
-/// Blame is paid for too. So in a run that was proved, one sample for this many chunks is the most
-/// that goes to workers whose pay does not depend on it.
-const CHUNKS_PER_SAMPLE_IF_PROVED: usize = 8;
-/// Whole chunks are replayed within this part of the allowance, so that some is left for the next run.
-const SHARE_OF_ALLOWANCE: usize = 2;
+/// Blame is paid for too. So one sample for this many chunks is the most that goes to workers whose
+/// pay does not depend on it.
+const CHUNKS_PER_SAMPLE: usize = 8;
 
 /// A step is drawn as often as it is dear. If it cannot be replayed, another is drawn.
 pub(super) async fn sample(
@@ -33,24 +31,10 @@ pub(super) async fn sample(
 ) -> Result<Audited, Setback> {
     let (mut rng, costs) =
         (ChaCha12Rng::from_seed(task.seed), task.journal.record.plan().usual_costs());
-    let signed =
-        |line: &Line| Some((line.barrier, line.request(assignment, queries)?, line.testimony()?));
-    // The chunks in which no sample would show more, each with what it lacks, if anything.
+    let signed = |line: &Line| line.request(assignment, queries).zip(line.testimony());
+    // The chunks that cannot be replayed, each with what it lacks.
     let (mut audited, mut closed) = (Audited::default(), BTreeMap::new());
-    let dearest = costs.iter().copied().fold(1, u64::max);
-    let unproved = if task.journal.record.is_proved() { &[] } else { &lines[..] };
-    for (chunk, mut own) in by_chunk(unproved, &mut rng) {
-        own.retain(|line| !court.convicts.contains(&line.worker));
-        let price = own.iter().map(|it| costs[it.barrier]).sum::<u64>().div_ceil(dearest) as usize;
-        if !own.is_empty() && audited.samples + price <= task.allowance / SHARE_OF_ALLOWANCE {
-            let replies = own.iter().filter_map(signed).collect();
-            let lack = court.replay(Computation::trial(assignment.clone(), chunk, replies)).await?;
-            audited.samples += lack.map_or(price, |_| 0);
-            closed.insert(chunk, lack);
-        }
-    }
-    let most =
-        (assignment.chunks() as usize).div_ceil(CHUNKS_PER_SAMPLE_IF_PROVED).min(task.allowance);
+    let most = (assignment.chunks() as usize).div_ceil(CHUNKS_PER_SAMPLE).min(task.allowance);
     for own in by_worker(lines, &mut rng) {
         let (worker, is_spare) = (own[0].worker, own[0].is_consistent);
         let (mut left, mut lacks) = (Vec::from_iter(0..own.len()), None);
@@ -59,16 +43,16 @@ pub(super) async fn sample(
             && let Ok(&drawn) = left.choose_weighted(&mut rng, |&it| costs[own[it].barrier].max(1))
         {
             left.retain(|&it| it != drawn);
-            let (chunk, Some((_, request, reply))) = (own[drawn].chunk, signed(&own[drawn])) else {
+            let (chunk, Some((request, reply))) = (own[drawn].chunk, signed(&own[drawn])) else {
                 continue;
             };
             if !closed.contains_key(&chunk) {
                 let sample = Computation::settle(assignment.clone(), request, vec![reply]);
                 let lack = court.replay(sample).await?;
                 audited.samples += usize::from(lack.is_none());
-                closed.extend(lack.map(|lack| (chunk, Some(lack))));
+                closed.extend(lack.map(|lack| (chunk, lack)));
             }
-            let lack = closed.get(&chunk).copied().flatten();
+            let lack = closed.get(&chunk).copied();
             (is_done, lacks) = (lack.is_none(), lacks.max(lack));
         }
         match is_done || is_spare {
@@ -77,15 +61,6 @@ pub(super) async fn sample(
         }
     }
     Ok(audited)
-}
-
-/// In a random order.
-fn by_chunk<'a>(lines: &[Line<'a>], rng: &mut ChaCha12Rng) -> Vec<(u32, Vec<Line<'a>>)> {
-    let mut own = BTreeMap::<_, Vec<_>>::new();
-    lines.iter().for_each(|&line| own.entry(line.chunk).or_default().push(line));
-    let mut all = Vec::from_iter(own);
-    all.shuffle(rng);
-    all
 }
 
 /// Each worker's lines that need a sample, or all of its lines if none does. Those workers come last,

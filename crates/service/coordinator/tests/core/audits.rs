@@ -1,5 +1,7 @@
 //! Answers that no proof vouches for.
 
+mod replays;
+
 use std::collections::BTreeSet;
 
 use shardproof_accountable::{Commits, Head};
@@ -65,21 +67,18 @@ async fn nor_is_one_among_a_thousand() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn nor_is_one_among_more_than_an_audit_replays() {
+async fn nor_is_one_among_more_than_the_allowance() {
     let mut service = Service::start(1).await;
     service.holds = |task| matches!(task.work, Work::Audit(_));
     service.run(SECOND, |_, it| only_wires(0, it).into_iter().map(|it| it.max(1)).collect()).await;
     service.cancel().await;
-    let (mut task, mut outcomes) = (service.tasks.pop_front().unwrap(), BTreeSet::new());
+    let mut task = service.tasks.pop_front().unwrap();
     for seed in 0..32 {
         let Work::Audit(audit) = &mut task.work else { unreachable!() };
         (audit.allowance, audit.seed) = (CHUNKS as usize / 2, [seed; 32]);
         let Ok(Done::Audited(done)) = service.shop.perform(&task).await else { unreachable!() };
-        outcomes.insert(done.convictions.len());
+        assert_eq!(done.convictions.len(), 1, "{seed}");
     }
-    assert!(outcomes.contains(&1));
-    assert!(outcomes.len() == 1, "known issue: the false answer was not drawn, and is paid");
 }
 
 #[tokio::test]

@@ -1170,14 +1170,25 @@ async fn honest_work_is_paid_once_the_witness_for_its_sample_is_sent_again() {
 }
 
 #[tokio::test]
-async fn a_sample_whose_slice_is_lost_is_drawn_again() {
-    let mut service = before_the_opening(Service::start(4).await).await;
-    for worker in 0..4 {
-        let chunk = service.asked.iter().find(|it| it.0 == worker).unwrap().2;
-        service.damage_slice(chunk as usize).await;
+async fn a_chunk_whose_slice_is_lost_is_paid_only_once_its_witness_is_sent_again() {
+    for is_sent_again in [true, false] {
+        let mut service = before_the_opening(Service::start(4).await).await;
+        for worker in 0..4 {
+            let chunk = service.asked.iter().find(|it| it.0 == worker).unwrap().2;
+            service.damage_slice(chunk as usize).await;
+        }
+        service.cancel().await;
+        match is_sent_again {
+            true => service.submit(1).await,
+            false => service.core.ledger(|it| it.skip("tenant", 0)).unwrap(),
+        }
+        service.run(2 * SECOND, truth).await;
+        for worker in 0..4 {
+            let kinds = service.kinds_of_credit(0, worker).await;
+            assert!(kinds.contains(&Credit::Used));
+            assert_eq!(kinds.contains(&Credit::Unchecked), !is_sent_again);
+        }
     }
-    service.cancel().await;
-    service.assert_that_all_are_paid().await;
 }
 
 /// With so many chunks, the replies of every barrier are a blob.

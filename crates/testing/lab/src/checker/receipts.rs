@@ -179,8 +179,8 @@ fn forfeits_once_convicted(view: &View, feed: &[NumberedReceipt], report: &mut R
     }
 }
 
-/// Where no proof vouches for its answers, a worker is paid only if one of them was true. In a proved
-/// or a small run, it is paid for no false one.
+/// Where no proof vouches for its answers, a worker is paid only if one of them was true. It is paid
+/// for no false one, unless the run is proved and the inputs of its trials were damaged.
 fn pays_nobody_for_garbage(view: &View, feed: &[NumberedReceipt], report: &mut Report) {
     let lies = view.record.logs.iter().filter(|each| each.event == Event::Lie);
     let lies: BTreeSet<_> = lies.map(|lie| (lie.worker, lie.request)).collect();
@@ -200,11 +200,8 @@ fn pays_nobody_for_garbage(view: &View, feed: &[NumberedReceipt], report: &mut R
         truths.entry(step).or_default().extend(is_true.then_some(each.request));
     }
     for NumberedReceipt { number, receipt: signed } in feed {
-        let Receipt { run, proved, workers, steps, chunk_rows, .. } = &signed.receipt;
-        // So few answers are all replayed, unless their inputs are damaged.
-        let lines: u64 = workers.iter().map(|it| it.lines.len() as u64).sum();
-        let is_small = lines <= 256 && lines * chunk_rows <= 1 << 18;
-        let is_exact = (*proved || is_small) && !lost_inputs(view, &signed.receipt);
+        let Receipt { run, proved, workers, steps, .. } = &signed.receipt;
+        let is_exact = !(*proved && lost_inputs(view, &signed.receipt));
         let needs_a_truth = |credit| match credit {
             Credit::Used | Credit::UsedHedge | Credit::Spare => !proved,
             Credit::Redone => true,
