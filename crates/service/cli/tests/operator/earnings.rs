@@ -346,15 +346,15 @@ async fn accepted_work_of_a_lost_run_is_owed() {
 /// A rehearsal has production's key and deployment, and knows nothing of its later runs.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_rehearsal_gives_no_claim_for_its_own_runs_or_for_one_that_is_live_in_production() {
-    let rig = Rig::start(1, "", None).await;
+    let mut rig = Rig::start(1, "", None).await;
     rig.save("feed.json", json!([]));
     rig.folder.run(0, "backup --dir coordinator-0 --out backup");
     rig.cluster.fleet.workers().iter().for_each(|worker| worker.process.kill());
     let slow = Role::Rogue(vec!["--behaviour".into(), "wait:2000".into()]);
     rig.cluster.fleet.add(vec![slow]).unwrap();
-    let runs = || Promised::gather(&rig.notes(WORKERS)).len();
+    let runs = |rig: &Rig| Promised::gather(&rig.notes(WORKERS)).len();
     rig.submit(0).await;
-    until("an accepted answer", async || runs() == 1).await;
+    until("an accepted answer", async || runs(&rig) == 1).await;
 
     // The rehearsal takes production's ports, so that the worker dials it.
     let process = &rig.cluster.coordinators[0].process;
@@ -362,11 +362,14 @@ async fn a_rehearsal_gives_no_claim_for_its_own_runs_or_for_one_that_is_live_in_
     fs::rename(rig.folder.path("coordinator-0"), rig.folder.path("production")).unwrap();
     rig.folder.run(0, "restore --rehearsal --dir coordinator-0 --from backup");
     process.restart().unwrap();
+    // Production's client would refuse it.
+    rig.tenant.client =
+        shardproof_client::Client::new(rig.cluster.tenant(TENANT).unwrap()).unwrap();
     rig.submit(1).await;
     // That takes six seconds, and notes go out every second.
     let passed = async || rig.tenant.client.status(1).await.unwrap().barriers_passed;
     until("answers in the rehearsal", async || passed().await >= 3).await;
-    assert_eq!((runs(), rig.earnings(0, WORKERS, "--all")["closed"].take()), (1, json!([])));
+    assert_eq!((runs(&rig), rig.earnings(0, WORKERS, "--all")["closed"].take()), (1, json!([])));
     rig.claim(1, "feed.json");
 }
 
