@@ -15,6 +15,8 @@ use crate::upgrade::install_earlier;
 const CONVICTS: i32 = 0;
 const ACQUITS: i32 = 1;
 const CANNOT_READ: i32 = 2;
+/// Of all these bundles. The judges of 5b42e6e, 80150ee and dd873cc passed this test on the same bytes.
+const BUNDLES: &str = "272681a84ac21446032f6642535164f28c35d793337aa2bed82127095e10cdeb";
 
 #[test]
 fn an_earlier_judge_agrees_with_ours_or_cannot_read_the_request() {
@@ -22,6 +24,7 @@ fn an_earlier_judge_agrees_with_ours_or_cannot_read_the_request() {
     let (earlier, bundle) = (install_earlier(&folder), folder.path("bundle"));
     let (worker, refusal) =
         (Identity::from_seed([1; 32]), Answer::Refusal(Refusal::MalformedShard));
+    let bundles = std::cell::RefCell::new(blake3::Hasher::new());
     for tag in 4..=7 {
         let layout = if tag < 6 { R1csLayout::Plain } else { R1csLayout::Quintic };
         let circuit = Circuit::from_r1cs_in(&powers(40), layout).unwrap();
@@ -60,6 +63,7 @@ fn an_earlier_judge_agrees_with_ours_or_cannot_read_the_request() {
                 (request.clone(), inputs.iter().map(|it| it.clone().into()).collect());
             let bytes = Evidence { request, worker, answer, signature, inputs }.to_bytes();
             std::fs::write(&bundle, &bytes).unwrap();
+            bundles.borrow_mut().update(&bytes);
             let theirs = Command::new(&earlier).args(["evidence", "verify"]).arg(&bundle).output();
             let ours = Evidence::from_bytes(&bytes).unwrap().verify().map_or(ACQUITS, |_| CONVICTS);
             let theirs = theirs.unwrap().status.code().unwrap();
@@ -79,4 +83,5 @@ fn an_earlier_judge_agrees_with_ours_or_cannot_read_the_request() {
             assert_eq!(verdict(&unextended, &Answer::Refusal(Refusal::MalformedSlice)), CONVICTS);
         }
     }
+    assert_eq!(bundles.borrow().finalize().to_string(), BUNDLES);
 }

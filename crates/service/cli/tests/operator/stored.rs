@@ -1,6 +1,7 @@
 //! All that earlier versions stored, as `tests/stored/record` packed it.
 
 mod manual;
+mod registered;
 
 use std::fs;
 use std::path::Path;
@@ -13,11 +14,37 @@ use shardproof_lab::cluster::{Cluster, ClusterConfig, Role};
 use crate::common::Folder;
 use crate::rig::{in_repository, until};
 
-fn unpacked(format: u8) -> Folder {
-    let archive = in_repository(&format!("tests/stored/format-{format}.tar.gz"));
+/// One module of these tests for each commit.
+macro_rules! of_commits {
+    ($tests:tt for $($name:ident: $commit:literal),+) => {
+        $(of_commits!(@one $name $commit $tests);)+
+    };
+    (@one $name:ident $commit:literal [$($test:ident),+]) => {
+        mod $name {
+            $(#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+            async fn $test() {
+                super::$test(super::unpacked($commit)).await;
+            })+
+        }
+    };
+}
+use of_commits;
+
+of_commits!([
+    its_stores_answer_as_they_did_and_their_jobs_go_on,
+    so_does_a_restore_of_its_backup,
+    so_does_our_backup_of_its_stores,
+    what_it_stored_outlasts_the_metadata_store,
+    its_keys_proof_evidence_and_notes_of_pay_are_still_good
+] for format_6: "5b42e6e", format_7: "80150ee", early_format_8: "format-8", format_8: "dd873cc",
+    early_format_9: "format-9", format_9: "507f417b");
+
+fn unpacked(commit: &str) -> Folder {
+    let archive = in_repository(&format!("tests/stored/{commit}.tar.gz"));
     let folder = Folder::new();
     let tar = Command::new("tar").arg("xzof").arg(archive).current_dir(&folder.0).status();
     assert!(tar.unwrap().success());
+    fs::write(folder.path(commit), "").unwrap();
     folder
 }
 
@@ -26,7 +53,17 @@ fn read_json(folder: &Folder, name: &str) -> Value {
 }
 
 fn signer(folder: &Folder) -> String {
-    fs::read_to_string(folder.path("backup/receipts.signer")).unwrap()
+    let name = if has_cells(folder) { "backup/receipts.signer" } else { "signer" };
+    fs::read_to_string(folder.path(name)).unwrap()
+}
+
+/// Formats 6 and 7 had one cell, and no spans or JSON inputs.
+fn has_cells(folder: &Folder) -> bool {
+    folder.path("0.json").exists()
+}
+
+fn is_format_6(folder: &Folder) -> bool {
+    folder.path("5b42e6e").exists()
 }
 
 /// A later version may add fields.
@@ -42,6 +79,19 @@ fn includes(now: &Value, then: &Value) -> bool {
 
 /// Our coordinator on those stores, at first with no worker.
 async fn reopen(folder: &Folder) -> Cluster {
+    let cluster = launch(folder, &["powers", "pst"]).await;
+    await_cells(&cluster, folder).await;
+    cluster
+}
+
+async fn await_cells(cluster: &Cluster, folder: &Folder) {
+    cluster.leader().await.unwrap();
+    if has_cells(folder) {
+        cluster.leader_of(1).await.unwrap();
+    }
+}
+
+async fn launch(folder: &Folder, setups: &[&str]) -> Cluster {
     let tenants = ["alice", "bob", "carol"].map(String::from);
     let hosts = ["127.0.0.1".into()];
     let credentials = Credentials::create(&folder.path("config"), &hosts, &tenants).unwrap();
@@ -52,11 +102,10 @@ async fn reopen(folder: &Folder) -> Cluster {
     fs::rename(folder.path("liar"), folder.path("workers/1")).unwrap();
 
     let binary = Path::new(env!("CARGO_BIN_EXE_shardproof"));
-    let mut plan = ClusterConfig::new(binary, &folder.path(""), folder.path("powers"), vec![]);
-    plan.coordinator_command.push(format!("--srs={}", folder.path("pst").display()));
-    let cluster = Cluster::start(plan).await.unwrap();
-    cluster.leader_of(1).await.unwrap();
-    cluster
+    let mut plan = ClusterConfig::new(binary, &folder.path(""), folder.path(setups[0]), vec![]);
+    let others = setups[1..].iter().map(|it| format!("--srs={}", folder.path(it).display()));
+    plan.coordinator_command.extend(others);
+    Cluster::launch(plan).await.unwrap()
 }
 
 struct Reopened<'a> {
@@ -90,7 +139,7 @@ impl Reopened<'_> {
 
     async fn answers_as_it_did(&self, is_restored: bool) {
         let answers = read_json(self.folder, "answers.json");
-        assert!(answers.as_array().unwrap().len() > 30);
+        assert!(answers.as_array().unwrap().len() > if has_cells(self.folder) { 30 } else { 15 });
         for answer in answers.as_array().unwrap() {
             let [who, path, body] = ["who", "path", "body"].map(|it| answer[it].as_str().unwrap());
             let (now, then) = (self.get(who, path).await, hex::decode(body).unwrap());
@@ -102,6 +151,11 @@ impl Reopened<'_> {
             match (&mut now, &mut then) {
                 (Value::Array(now), Value::Array(then)) if path.contains("receipts") => {
                     now.truncate(then.len());
+                }
+                // Format 6 worked out a setup's name in another way, and stored it nowhere.
+                (_, Value::Array(then)) if path == "/v1/circuits" && is_format_6(self.folder) => {
+                    then.iter_mut()
+                        .for_each(|it| drop(it.as_object_mut().unwrap().remove("setup")));
                 }
                 (_, Value::Object(then)) if is_restored => drop(then.remove("history")),
                 _ => {}
@@ -124,24 +178,30 @@ impl Reopened<'_> {
         for batch in ["--batch 6", "--batch 7"] {
             self.proves("alice", batch).await;
         }
+        let mut last = json!({ "tenant": "alice", "batch": 6, "proved": true });
+        if has_cells(self.folder) {
+            self.goes_on_with_spans().await;
+            last = json!({ "tenant": "carol.spans", "batch": 1 });
+        }
+
+        let feed = || self.run("operator", 0, "receipts");
+        let is_last = |it: &Value| includes(&it["receipt"]["receipt"], &last);
+        until("its receipt", async || feed().as_array().unwrap().iter().any(is_last)).await;
+        fs::write(self.folder.path("feed"), feed().to_string()).unwrap();
+        self.folder.run(0, &format!("tally --from 0 --signer {} feed", signer(self.folder)));
+        assert_eq!(self.run("operator", 0, "verdicts").as_array().unwrap().len(), 1);
+    }
+
+    async fn goes_on_with_spans(&self) {
         // Each has a witness that was kept for span 1. The stored calculator makes the other.
         fs::write(self.folder.path("new.json"), r#"{"x": 99}"#).unwrap();
         for (who, next, mode) in [("bob", 4, ""), ("carol", 3, "--only")] {
-            let circuit = self.run(who, 0, "circuits")[0]["id"].take();
+            let circuit = self.run(who, 0, "status --batch 0")["circuit"].take();
             let input = format!("--circuit {} --input new.json", circuit.as_str().unwrap());
             self.run(who, 0, &format!("submit --batch {next} {input} --slicing coordinator"));
             self.run(who, 0, &format!("span --size 2 --until {} {mode} {NEVER}", next + 1));
             assert_eq!(self.proves(who, "--spans --batch 1").await["witnesses"], 2);
         }
-
-        let feed = || self.run("operator", 0, "receipts");
-        let is_last = |it: &Value| {
-            includes(&it["receipt"]["receipt"], &json!({ "tenant": "carol.spans", "batch": 1 }))
-        };
-        until("its receipt", async || feed().as_array().unwrap().iter().any(is_last)).await;
-        fs::write(self.folder.path("feed"), feed().to_string()).unwrap();
-        self.folder.run(0, &format!("tally --from 0 --signer {} feed", signer(self.folder)));
-        assert_eq!(self.run("operator", 0, "verdicts").as_array().unwrap().len(), 1);
     }
 
     /// Returns the job, once its proof has been verified.
@@ -159,18 +219,7 @@ impl Reopened<'_> {
 /// The kept batches have waited since the archive was made.
 const NEVER: &str = "--max-wait 3000000000";
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn the_stores_of_format_8_answer_as_they_did_and_their_jobs_go_on() {
-    stores_go_on(8).await;
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn so_do_those_of_format_9() {
-    stores_go_on(9).await;
-}
-
-async fn stores_go_on(format: u8) {
-    let folder = unpacked(format);
+async fn its_stores_answer_as_they_did_and_their_jobs_go_on(folder: Folder) {
     fs::rename(folder.path("stores"), folder.path("coordinator-0")).unwrap();
     let service = Reopened { cluster: &reopen(&folder).await, folder: &folder };
     service.answers_as_it_did(false).await;
@@ -178,32 +227,65 @@ async fn stores_go_on(format: u8) {
     service.carries_on().await;
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn so_does_a_restore_of_their_backup() {
-    backup_goes_on(8).await;
+async fn so_does_a_restore_of_its_backup(folder: Folder) {
+    goes_on_from(&folder, "backup").await;
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn and_of_one_in_format_9() {
-    backup_goes_on(9).await;
+async fn so_does_our_backup_of_its_stores(folder: Folder) {
+    folder.run(0, "backup --dir stores --out ours");
+    goes_on_from(&folder, "ours").await;
 }
 
-async fn backup_goes_on(format: u8) {
-    let folder = unpacked(format);
-    folder.run(0, "restore --replace --from backup --dir coordinator-0");
-    let service = Reopened { cluster: &reopen(&folder).await, folder: &folder };
+async fn goes_on_from(folder: &Folder, backup: &str) {
+    folder.run(0, &format!("restore --replace --from {backup} --dir coordinator-0"));
+    if !has_cells(folder) && backup == "backup" {
+        // Those backups left the key to the operator.
+        let [from, to] = ["stores", "coordinator-0"].map(|it| folder.path(it).join(RECEIPT_KEY));
+        fs::copy(from, to).unwrap();
+    }
+    let service = Reopened { cluster: &reopen(folder).await, folder };
     service.answers_as_it_did(true).await;
     service.carries_on().await;
 }
 
-#[test]
-fn its_keys_proof_evidence_and_notes_of_pay_are_still_good() {
-    [8, 9].map(unpacked).into_iter().for_each(files_are_good);
+/// The first term of ours must leave marks that hold all of it.
+async fn what_it_stored_outlasts_the_metadata_store(folder: Folder) {
+    fs::rename(folder.path("stores"), folder.path("coordinator-0")).unwrap();
+    let service = Reopened { cluster: &reopen(&folder).await, folder: &folder };
+    manual::lose_and_restore(&service.cluster.coordinators[0], "the metadata store").await;
+    service.answers_as_it_did(false).await;
+    service.carries_on().await;
 }
 
-fn files_are_good(folder: Folder) {
+/// Only format 6 had those.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_provisional_restore_keeps_us_out_until_it_is_confirmed() {
+    let folder = unpacked("5b42e6e");
+    fs::rename(folder.path("stores"), folder.path("coordinator-0")).unwrap();
+    fs::create_dir(folder.path("coordinator-0/blobs/provisional")).unwrap();
+    fs::write(folder.path("coordinator-0/blobs/provisional/1"), "").unwrap();
+    let cluster = launch(&folder, &["powers", "pst"]).await;
+    until("a refusal", async || {
+        let Ok(reply) = reqwest::get(format!("{}/readyz", cluster.urls()[0])).await else {
+            return false;
+        };
+        assert!(!reply.status().is_success());
+        reply.text().await.unwrap().contains("is provisional")
+    })
+    .await;
+    cluster.coordinators[0].process.kill();
+    folder.run(0, "restore --confirm --dir coordinator-0");
+    cluster.coordinators[0].process.restart().unwrap();
+    cluster.leader().await.unwrap();
+    Reopened { cluster: &cluster, folder: &folder }.answers_as_it_did(false).await;
+}
+
+async fn its_keys_proof_evidence_and_notes_of_pay_are_still_good(folder: Folder) {
     folder.run(0, "verify --key keys/verifying.key --proof proof --public public");
-    let input = "--calculator hash_js/hash.wasm --input 0.json --cache cache";
+    let input = match has_cells(&folder) {
+        true => "--calculator hash_js/hash.wasm --input 0.json --cache cache",
+        false => "--witness 0.wtns",
+    };
     folder.run(0, &format!("prove --keys keys {input} --proof again --public public"));
     assert!(fs::read(folder.path("again")).unwrap() == fs::read(folder.path("proof")).unwrap());
 

@@ -33,7 +33,7 @@ fn back_up(coordinator: &Coordinator, backup: &Path) {
 }
 
 /// Backs a single coordinator up, inflicts the loss on all its cells, and follows the manual's steps.
-async fn lose_and_restore(coordinator: &Coordinator, loss: &str) {
+pub async fn lose_and_restore(coordinator: &Coordinator, loss: &str) {
     let backup = coordinator.disk.with_file_name(format!("before the loss of {loss}"));
     back_up(coordinator, &backup);
     coordinator.process.kill();
@@ -111,7 +111,7 @@ async fn collect(stage: &Stage, worker: &Member) {
 
 /// These stores have two cells, and every kind of data. Only the coordinator is ever restarted.
 async fn all_goes_on_after_the_loss_of(loss: &str) {
-    let folder = &unpacked(9);
+    let folder = &unpacked("507f417b");
     fs::rename(folder.path("stores"), folder.path("coordinator-0")).unwrap();
     let (cluster, dir, repository) = (reopen(folder).await, folder.path(""), in_repository(""));
     let stage = &Stage::around(cluster, Path::new(BINARY), &dir, &repository, &[]).await.unwrap();
@@ -131,7 +131,7 @@ async fn all_goes_on_after_the_loss_of(loss: &str) {
 
     stage.cluster.fleet.workers()[0].process.kill();
     let _lying = stage.start(&liar, Some("lie:wires,insist")).unwrap();
-    let circuit = service.run("bob", 0, "circuits")[0]["id"].take();
+    let circuit = service.run("bob", 0, "status --batch 0")["circuit"].take();
     fs::write(folder.path("last.json"), r#"{"x": 100}"#).unwrap();
     let input = format!("--circuit {} --input last.json", circuit.as_str().unwrap());
     service.run("bob", 0, &format!("submit --batch 5 {input}"));
