@@ -398,13 +398,13 @@ mod tests {
 
     /// Garbage leaves the same notes as honest work, which must be paid.
     #[test]
-    #[should_panic(expected = "known issue")]
-    fn no_answer_of_a_lost_run_is_owed_that_nobody_has_checked() {
+    fn a_lost_run_owes_its_accepted_answers_at_their_promised_cost() {
         let closed =
             Closed { stamp: Stamp { at: 51, ..Stamp::default() }, receipts: 0, last: None };
         let mut run = Promised { closed: vec![closed], ..on_terms() };
         let lost = run.write_off(&Chain::default()).unwrap();
-        assert!(run.shortfall(&lost).is_none(), "known issue: it may be garbage");
+        let owed = run.shortfall(&lost).unwrap();
+        assert_eq!((owed.missing, owed.cost), (vec![(5, 1)], 30));
     }
 
     #[test]

@@ -4,10 +4,11 @@ use std::cell::Cell;
 use std::fs;
 use std::path::Path;
 use std::process::Command;
+use std::sync::Arc;
 use std::time::Duration;
 
 use shardproof_lab::stores::{Member, Stores};
-use shardproof_store::Error;
+use shardproof_store::{Error, Term};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
@@ -380,7 +381,8 @@ async fn end_child(member: &Member, argument: &str) {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn an_old_disk_makes_no_quorum_with_a_member_that_was_cut_off() {
     let (_dir, stores) = cluster().await;
-    commit_behind_the_third_and_roll_the_second_back(&stores).await;
+    let commit = async |term: Arc<dyn Term>| term.commit(vec![put("k", "v")]).await.unwrap();
+    commit_behind_the_third_and_roll_the_second_back(&stores, commit).await;
     stores.etcd[1].restart().unwrap();
     let metadata = stores.config().open().await.unwrap().0;
     assert!(matches!(metadata.leader().await, Err(Error::Unavailable(_))));
@@ -390,7 +392,10 @@ async fn an_old_disk_makes_no_quorum_with_a_member_that_was_cut_off() {
 }
 
 /// Afterwards only the third runs.
-pub async fn commit_behind_the_third_and_roll_the_second_back(stores: &Stores) {
+pub async fn commit_behind_the_third_and_roll_the_second_back(
+    stores: &Stores,
+    commit: impl AsyncFnOnce(Arc<dyn Term>),
+) {
     let [first, second, third] = &stores.etcd[..] else { panic!("three members") };
     let old = second.disk().with_extension("old");
     stores.etcd.iter().for_each(Member::kill);
@@ -398,7 +403,7 @@ pub async fn commit_behind_the_third_and_roll_the_second_back(stores: &Stores) {
     [first, second].into_iter().for_each(|member| member.resume(None).unwrap());
     let metadata = stores.config().open().await.unwrap().0;
     let term = metadata.lead("a").await.unwrap();
-    term.commit(vec![put("k", "v")]).await.unwrap();
+    commit(term.clone()).await;
     term.resign().await;
 
     first.kill();

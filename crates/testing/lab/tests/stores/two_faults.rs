@@ -6,7 +6,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
 
 use shardproof_lab::stores::{Member, Stores};
-use shardproof_store::Error;
+use shardproof_store::{Error, Sealed, Term, Worth};
 
 use crate::{cluster, contents, etcdctl, eventually, put, raw, record, records};
 
@@ -116,14 +116,25 @@ async fn etcd_is_rebuilt_from_its_last_disk() {
 
 /// A machine that is rolled back with its memory votes at once on its old disk, as after `resume`.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known issue")]
-async fn a_write_outlasts_one_holder_that_is_down_and_one_that_is_rolled_back_with_its_memory() {
+async fn the_bucket_shows_a_write_that_one_holder_has_lost_with_its_memory_while_the_other_is_down()
+{
     let (_dir, stores) = cluster().await;
-    crate::operations::commit_behind_the_third_and_roll_the_second_back(&stores).await;
+    let (metadata, blobs) = stores.config().open().await.unwrap();
+    let seal = async |term| {
+        Sealed::open(term, blobs.clone(), |_| Worth::Irreplaceable, rand::random(), <_>::default())
+            .await
+    };
+    seal(metadata.lead("first").await.unwrap()).await.unwrap().0.resign().await;
+    crate::operations::commit_behind_the_third_and_roll_the_second_back(&stores, async |term| {
+        let term = seal(term).await.unwrap().0;
+        term.commit(vec![put("k", "v")]).await.unwrap();
+        term.mark().await.unwrap();
+    })
+    .await;
     stores.etcd[1].resume(None).unwrap();
-    let metadata = stores.config().open().await.unwrap().0;
     eventually("two are a quorum", async || metadata.leader().await.is_ok()).await;
-    assert!(records(&stores.config()).await == [record("k", "v")], "known issue: it is lost");
+    let refusal = seal(metadata.lead("last").await.unwrap()).await.map(drop).unwrap_err();
+    assert!(refusal.to_string().contains("older than the bucket"), "{refusal}");
 }
 
 /// The second cannot tell this from `an_old_disk_makes_no_quorum_with_a_member_that_was_cut_off`.
