@@ -1,6 +1,6 @@
 # Bugs
 
-Each page says how the bug showed, its cause, the fix and the test. Those that are still open are in the [known issues](../../README.md#known-issues).
+Each page says how the bug showed, its cause, the fix and the test. Those that are still open are in the [known issues](../../docs/known-issues.md).
 
 - [A loss that was accepted failed every later backup](accepted-loss-fails-backups.md)
 - [Adding a second setup gave a live circuit another id and key](added-setup-changes-an-id.md)
