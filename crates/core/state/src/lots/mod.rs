@@ -23,6 +23,8 @@ use crate::time::{SECOND, Time};
 const MAX_WAIT: Time = 30 * SECOND;
 /// For downloading and compiling a calculator. No batch waits for that.
 const COMPILING: Time = 120 * SECOND;
+/// A worker that has it compiled from an earlier term says so within this, and lots wait so long.
+const RECALLING: Time = SECOND;
 /// The calculators that one worker is known to have.
 const MAX_COMPILED: usize = 1024;
 
@@ -174,7 +176,12 @@ impl Lots {
         all.into_iter().for_each(|worker| self.warm(worker));
         for (line, mut lots) in std::mem::take(&mut self.waiting) {
             let has_worker = self.hands.values().any(|hand| self.serves(hand, &line));
-            let is_over = |it: &mut Waiting| !has_worker || now >= it.since + MAX_WAIT;
+            let wait = match has_worker {
+                true => MAX_WAIT,
+                false if self.may_be_recalled(&line) => RECALLING,
+                false => 0,
+            };
+            let is_over = |it: &mut Waiting| now >= it.since + wait;
             while let Some(Waiting { digest, .. }) = lots.pop_front_if(is_over) {
                 self.events.push_back(Event::Ended(digest, None));
             }
@@ -217,6 +224,12 @@ impl Lots {
 
     fn serves(&self, hand: &Hand, line: &Line) -> bool {
         hand.compiled.contains(line) && self.is_open_to(&hand.worker, &line.0)
+    }
+
+    /// Whether some worker has only just been asked to compile for this line.
+    fn may_be_recalled(&self, line: &Line) -> bool {
+        let mut all = self.hands.values().flat_map(|hand| hand.out.values());
+        all.any(|out| out.is_compiling && out.line == *line && self.now < out.sent + RECALLING)
     }
 
     fn count(&self, line: &Line, is_compiling: bool) -> usize {

@@ -108,12 +108,24 @@ impl Rig {
 fn no_batch_waits_for_a_compiler() {
     let mut rig = Rig::new(5, 5);
     rig.offer("north", 0, 3);
+    rig.wait(RECALLING);
     assert_eq!((rig.busy(), &rig.ended[..]), ([vec![], vec![0, 1, 2]], &[false; 3][..]));
+    rig.offer("north", 0, 3);
+    assert_eq!(rig.ended.split_off(3), [false; 3], "the same workers are not waited for twice");
     rig.answer();
     rig.offer("north", 0, 2);
     assert_eq!(rig.busy(), [vec![0], vec![1, 2]]);
     rig.answer_all();
     assert!(rig.ended[3..] == [true; 2] && rig.lots.is_idle());
+}
+
+#[test]
+fn a_terms_first_lots_go_to_workers_that_still_have_the_calculator() {
+    let mut rig = Rig::new(3, 3);
+    rig.offer("north", 0, 3);
+    rig.wait(RECALLING / 2);
+    rig.answer_all();
+    assert!(rig.ended == [true; 3] && rig.lots.is_idle());
 }
 
 #[test]

@@ -93,7 +93,8 @@ impl Rig {
         let tab = leader.open_tab(upload, Digest::default()).await.unwrap().unwrap();
         tab.price(Duration::from_micros(COST)).await;
         let mut rig = Self { cut, store, leader, driver, upload, worker, session, orders };
-        assert!(rig.offer(&tab, 1).await.is_none(), "the worker has yet to compile");
+        let first = rig.offer(&tab, 1).await.expect("the worker may have the calculator");
+        assert_eq!(first.count().await, 0, "the worker has yet to compile");
         rig.answer(Bytes::new()).await;
         (rig, tab)
     }
