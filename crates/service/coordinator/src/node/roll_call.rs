@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use shardproof_store::{Error, Metadata, Sealed, SeenMarks};
+use shardproof_store::{Error, Metadata, Sealed, SeenMarks, Term};
 use tokio::time::{sleep, timeout};
 
 use crate::records::{decode, encode};
@@ -58,14 +58,18 @@ pub(super) async fn is_owed(
         return Ok(false);
     }
     match term.is_first_seen() {
-        true => metadata.bid(OWED, vec![1]).await.and(Ok(true)),
+        true => term.post(OWED, vec![1]).await.and(Ok(true)),
         false => Ok(!metadata.notice(OWED).await?.is_empty()),
     }
 }
 
 /// Returns once all on the roll have accepted the term that this coordinator has just begun. Those
 /// that take too long are struck off, until they return.
-pub(super) async fn call(metadata: &dyn Metadata, seen: &SeenMarks) -> Result<(), Error> {
+pub(super) async fn call(
+    metadata: &dyn Metadata,
+    seen: &SeenMarks,
+    ours: &Sealed,
+) -> Result<(), Error> {
     let (term, mut absent) = (encode(&seen.accepted_term_after(None).await), roll(metadata).await?);
     let all_answer = async {
         loop {
@@ -85,7 +89,7 @@ pub(super) async fn call(metadata: &dyn Metadata, seen: &SeenMarks) -> Result<()
             ?absent,
             "going on without these coordinators' word that the stores are current"
         );
-        metadata.bid(ROLL, encode(&(&roll(metadata).await? - &absent))).await?;
+        ours.post(ROLL, encode(&(&roll(metadata).await? - &absent))).await?;
     }
-    metadata.bid(OWED, Vec::new()).await
+    ours.post(OWED, Vec::new()).await
 }
