@@ -17,7 +17,7 @@ At 15 batches a second the leaders would need over 300 cores. So the work has to
 - **An answer is true if it is any witness of that statement.** The judge checks gates and wiring from the shards, and runs no WebAssembly.
 - **A worker makes the judge's check before it signs.** Slicing alone would not do: it checks the kept R1CS, and a hostile circuit's gates need not follow from that.
 - **A worker signs no refusal.** It hands the lot back, and the leader calculates it. So only the leader's own calculation fails a job, in circom's words.
-- **A lot goes to one worker, which has compiled the calculator already.** A lot of no witnesses has it compiled, and no batch waits for that.
+- **A lot goes to one worker, which has compiled the calculator already.** A lot of no witnesses has it compiled, and no batch waits [over a second](bugs/new-leader-compiles-again.md) for that.
 - **Lots run at a low priority,** beside the steps of proofs. So they make no step late, and the scheduler need not know of them.
 
 ## What it gains
