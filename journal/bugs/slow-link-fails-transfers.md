@@ -12,4 +12,4 @@ Scaling the deadline by the bytes under way was tried first. It only moves the s
 
 **Tests.** `transfers_over_a_slow_link_end_and_are_sent_once`, `a_trickle_is_given_up_or_read_elsewhere` and `a_link_that_cuts_every_long_answer_at_the_same_point_damages_nothing`, in the lab's `stores/transfers.rs`.
 
-**Cost.** With one endpoint, a request that is never answered costs 15 s, where a repeat used to rescue it after one. We cannot see a socket's buffer drain, so a large write waits a minute more, and a second for each megabyte under way, up to five minutes. [A frozen store is found sooner](frozen-peer-is-awaited.md).
+**Cost.** With one endpoint, a request that was never answered cost 15 s, until [repeats came back](one-lost-request-holds-a-tenant.md). We cannot see a socket's buffer drain, so a large write waits a minute more, and a second for each megabyte under way, up to five minutes. [A frozen store is found sooner](frozen-peer-is-awaited.md).

@@ -9,4 +9,6 @@
 **Fix.** No endpoint is sent a request while it is still working on it: see [the slow link](slow-link-fails-transfers.md). The set-up waits until SeaweedFS takes a write.
 With several endpoints a write can still land late, as the collector has always assumed.
 
-**Test.** `a_slow_write_is_sent_once`, in the lab's `stores/transfers.rs`.
+A write is now [repeated again](one-lost-request-holds-a-tenant.md), and the delete waits for the attempt that lost.
+
+**Test.** `the_attempt_that_was_only_slow_undoes_no_later_change`, in the lab's `stores/transfers.rs`.

@@ -75,7 +75,12 @@ impl Progress {
 
     /// Returns when the request should be given up.
     pub(crate) async fn stall(&self) {
-        until(|| self.earned().alive + self.patience.total).await;
+        until(|| self.deadline()).await;
+    }
+
+    /// When that is, unless more bytes move.
+    pub(crate) fn deadline(&self) -> Instant {
+        self.earned().alive + self.patience.total
     }
 
     /// Returns when an attempt that began at `began` should be joined by another.

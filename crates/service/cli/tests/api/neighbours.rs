@@ -172,6 +172,9 @@ async fn one_whose_batches_are_proved_goes_on_though_the_bucket_deletes_nothing(
 async fn a_tenants_calls_read_only_so_much_at_once() {
     // Shorter than the leader's patience, so no read that is counted takes the place of another.
     const WINDOW: Duration = Duration::from_secs(3);
+    /// Its body never comes. A read that got no answer at all would be sent again.
+    const ENDLESS: &str = "HTTP/1.1 200 OK\r\nETag: \"0\"\r\nContent-Length: 100\r\n\
+                           Last-Modified: Thu, 01 Jan 1970 00:00:00 GMT\r\n\r\n";
     let site = OnS3::start(Shape { flags: "--recent-batches 2", ..SMALL }).await;
     let service = &site.service;
     for batch in 0..20 {
@@ -194,7 +197,7 @@ async fn a_tenants_calls_read_only_so_much_at_once() {
         site.bucket.meddle(move |request| {
             request.starts_with(&get).then(|| {
                 seen.lock().unwrap().push(Instant::now());
-                Meddling::Delay(20 * WINDOW)
+                Meddling::Say(ENDLESS.into())
             })
         });
         let request = head(service, "alice", call, 0) + "\r\n";

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use object_store::ObjectStoreExt;
 
 use super::reading::IsSound;
-use super::{Backend, Blobs, Objects, parse};
+use super::{Backend, Blobs, Change, Objects, parse};
 use crate::Error;
 
 /// Each blob here is a list of keys, named by its day and its digest.
@@ -128,7 +128,10 @@ impl Blobs {
         match &*self.backend {
             Backend::Memory(objects) => delete(objects.clone()).await,
             Backend::Folder(folder) => folder.run(delete).await,
-            Backend::S3(s3) => s3.any(0, |node| delete(node)).await,
+            Backend::S3(s3) => {
+                s3.change(Change { keys: vec![key.clone()], bytes: None }, |node| delete(node))
+                    .await
+            }
         }
     }
 }

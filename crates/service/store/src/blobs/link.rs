@@ -2,10 +2,11 @@
 //! on, and who ended it.
 
 use std::cell::Cell;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use http_body_util::BodyExt;
 use object_store::ClientOptions;
@@ -13,8 +14,10 @@ use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse,
     HttpResponseBody, HttpService,
 };
+use reqwest::RequestBuilder;
 use reqwest::header::{CONTENT_LENGTH, HeaderMap};
 
+use super::repeating::{Change, Repeats};
 use crate::progress::Progress;
 
 const GARAGE_NODES: usize = 3;
@@ -25,13 +28,17 @@ const LONGEST_IDLE: Duration = Duration::from_secs(15);
 const PIECE_BYTES: usize = 64 << 10;
 
 tokio::task_local! {
-    static PROGRESS: Arc<Progress>;
+    static METERED: (Arc<Progress>, Option<Arc<Change>>);
     static HEARD: Cell<Heard>;
 }
 
-/// Counts all that `requests` move as `progress`.
-pub(super) async fn metered<F: Future>(progress: &Arc<Progress>, requests: F) -> F::Output {
-    PROGRESS.scope(progress.clone(), requests).await
+/// Counts all that `requests` move as `progress`. If they are `repeatable`, that says what they change.
+pub(super) async fn metered<F: Future>(
+    progress: &Arc<Progress>,
+    repeatable: Option<Change>,
+    requests: F,
+) -> F::Output {
+    METERED.scope((progress.clone(), repeatable.map(Arc::new)), requests).await
 }
 
 /// What a failed request says of its blob.
@@ -50,8 +57,20 @@ pub(super) async fn heard<F: Future>(request: F) -> (F::Output, Heard) {
     HEARD.scope(Cell::new(Heard::Nothing), both).await
 }
 
-#[derive(Clone, Debug)]
-pub(super) struct Link(pub(super) reqwest::Client);
+#[derive(Clone)]
+pub(super) struct Link {
+    pub(super) client: reqwest::Client,
+    pub(super) repeats: Arc<Repeats>,
+    builder: Arc<dyn Fn() -> reqwest::ClientBuilder + Send + Sync>,
+    /// It keeps no connection, since whatever has cut one may have cut all that are idle.
+    for_repeats: Arc<OnceLock<reqwest::Client>>,
+}
+
+impl std::fmt::Debug for Link {
+    fn fmt(&self, to: &mut std::fmt::Formatter) -> std::fmt::Result {
+        self.client.fmt(to)
+    }
+}
 
 impl Link {
     /// A node of our Garage answers from its own disk. If we have too few `endpoints` to ask each
@@ -61,14 +80,25 @@ impl Link {
         if endpoints < GARAGE_NODES {
             headers.insert("x-shardproof-majority", 1.into());
         }
-        let client = reqwest::Client::builder()
-            .default_headers(headers)
-            .tls_certs_merge(reqwest::Certificate::from_pem_bundle(authorities)?)
-            .connect_timeout(CONNECT_TIMEOUT)
-            .pool_idle_timeout(LONGEST_IDLE)
-            .user_agent("shardproof")
-            .http1_only();
-        client.no_gzip().no_brotli().no_zstd().no_deflate().build().map(Self)
+        let authorities = reqwest::Certificate::from_pem_bundle(authorities)?;
+        let builder = Arc::new(move || {
+            let builder = reqwest::Client::builder()
+                .default_headers(headers.clone())
+                .tls_certs_merge(authorities.clone())
+                .connect_timeout(CONNECT_TIMEOUT)
+                .pool_idle_timeout(LONGEST_IDLE)
+                .user_agent("shardproof")
+                .http1_only();
+            builder.no_gzip().no_brotli().no_zstd().no_deflate()
+        });
+        let (repeats, for_repeats) = <_>::default();
+        Ok(Self { client: builder().build()?, repeats, builder, for_repeats })
+    }
+
+    /// It is made when it is first needed, since that reads the system's certificates.
+    fn for_repeats(&self) -> &reqwest::Client {
+        let build = || (self.builder)().pool_max_idle_per_host(0).build();
+        self.for_repeats.get_or_init(|| build().unwrap_or_else(|_| self.client.clone()))
     }
 }
 
@@ -81,23 +111,20 @@ impl HttpConnector for Link {
 #[async_trait::async_trait]
 impl HttpService for Link {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        let (progress, (head, body)) = (PROGRESS.try_with(Arc::clone).ok(), request.into_parts());
-        let (mut headers, body) = (head.headers, body.collect().await?.to_bytes());
-        let body = match progress.clone().filter(|_| body.len() > PIECE_BYTES) {
-            None => body.into(),
-            Some(progress) => {
-                headers.insert(CONTENT_LENGTH, body.len().into());
-                let pieces = Vec::from_iter(body.chunks(PIECE_BYTES).map(|it| body.slice_ref(it)));
-                // The connection may outlive the request.
-                let progress = Arc::downgrade(&progress);
-                reqwest::Body::wrap_stream(stream::iter(pieces).map(move |piece| {
-                    progress.upgrade().inspect(|progress| progress.sent(piece.len()));
-                    Ok::<_, HttpError>(piece)
-                }))
-            }
+        let (progress, change) = METERED.try_with(Clone::clone).ok().unzip();
+        let (head, body) = request.into_parts();
+        let body = body.collect().await?.to_bytes();
+        let send = |client: &reqwest::Client| {
+            let request = client.request(head.method.clone(), head.uri.to_string());
+            with_body(request.headers(head.headers.clone()), &body, progress.as_ref()).send()
         };
-        let request = self.0.request(head.method, head.uri.to_string());
-        let response = request.headers(headers).body(body).send().await;
+        let response = match progress.as_deref().zip(change.flatten()) {
+            Some(request) => {
+                let again = || send(self.for_repeats());
+                self.repeats.race(request, body.len(), send(&self.client), again).await
+            }
+            None => send(&self.client).await,
+        };
         let _ = HEARD.try_with(|it| it.set(Heard::of(&response)));
         // Amazon's S3 says 503 to a caller that should slow down, and most others say 429.
         let is_throttled =
@@ -112,6 +139,24 @@ impl HttpService for Link {
         let body = HttpResponseBody::new(http_body_util::StreamBody::new(pieces));
         Ok(HttpResponse::from_parts(head, body))
     }
+}
+
+fn with_body(
+    request: RequestBuilder,
+    body: &Bytes,
+    progress: Option<&Arc<Progress>>,
+) -> RequestBuilder {
+    // The connection may outlive the request.
+    let Some(progress) = progress.filter(|_| body.len() > PIECE_BYTES).map(Arc::downgrade) else {
+        return request.body(body.clone());
+    };
+    let pieces = Vec::from_iter(body.chunks(PIECE_BYTES).map(|it| body.slice_ref(it)));
+    let pieces = stream::iter(pieces).map(move |piece| {
+        progress.upgrade().inspect(|progress| progress.sent(piece.len()));
+        Ok::<_, HttpError>(piece)
+    });
+    let length = HeaderMap::from_iter([(CONTENT_LENGTH, body.len().into())]);
+    request.headers(length).body(reqwest::Body::wrap_stream(pieces))
 }
 
 impl Heard {
@@ -152,7 +197,8 @@ async fn a_connection_that_is_no_longer_used_is_closed_within_half_a_minute() {
         socket.write_all(b"HTTP/1.1 204 No Content\r\n\r\n").await.unwrap();
         socket
     };
-    let (mut socket, answered) = tokio::join!(answer, link.as_ref().unwrap().0.get(url).send());
+    let (mut socket, answered) =
+        tokio::join!(answer, link.as_ref().unwrap().client.get(url).send());
     answered.unwrap().bytes().await.unwrap();
     tokio::time::pause();
     tokio::time::sleep(Duration::from_secs(31)).await;

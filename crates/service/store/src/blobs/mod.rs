@@ -17,6 +17,7 @@ mod moving;
 mod parts;
 mod rations;
 mod reading;
+mod repeating;
 mod s3;
 mod spare;
 mod stock_garage;
@@ -46,6 +47,7 @@ pub use given_up::GIVEN_UP;
 use moving::Movable;
 use parts::Held;
 pub use parts::{part_key, split_key};
+use repeating::Change;
 use s3::S3;
 pub(crate) use s3::URL_USES;
 pub(crate) use spare::RESERVE;
@@ -218,7 +220,10 @@ impl Blobs {
             Backend::Folder(folder) => {
                 folder.write(key, |objects| write(objects, name.clone())).await
             }
-            Backend::S3(s3) => s3.any(bytes.len() as u64, |node| write(node, name.clone())).await,
+            Backend::S3(s3) => {
+                let change = Change { keys: vec![name.clone()], bytes: Some(bytes.clone()) };
+                s3.change(change, |node| write(node, name.clone())).await
+            }
         };
         self.watcher.iter().for_each(|watcher| watcher());
         written.iter().for_each(|()| self.suspicions.written(key));
@@ -278,7 +283,10 @@ impl Blobs {
             Backend::Folder(folder) => folder.remove(prefix).await,
             Backend::S3(s3) => {
                 for batch in self.names(prefix, None).await?.chunks(DELETES_AT_ONCE) {
-                    s3.any(0, |node| delete(node, batch)).await?;
+                    s3.change(Change { keys: batch.into(), bytes: None }, |node| {
+                        delete(node, batch)
+                    })
+                    .await?;
                 }
                 Ok(())
             }

@@ -69,7 +69,7 @@ impl Blobs {
 async fn counts_uses(s3: &S3, node: &Node) -> Option<bool> {
     let url = S3::presign_get(node, &"probe".into(), None, 1, AFTER_AN_ANSWER).await.ok()?;
     for _ in 0..TRIES {
-        let reply = s3.link.0.get(&url).send().await.ok()?;
+        let reply = s3.link.client.get(&url).send().await.ok()?;
         let is_an_answer = reply.status().is_success() || reply.status() == 404;
         if reply.text().await.ok()?.contains(USED_UP) {
             return Some(true);

@@ -36,6 +36,6 @@ impl Blobs {
 
 async fn is_stock(s3: &S3, node: Node) -> Option<bool> {
     let url = S3::presign_get(&node, &"probe-unsigned".into(), None, 1, PATIENCE).await.ok()?;
-    let words = s3.link.0.get(url.split('?').next()?).send().await.ok()?.text().await.ok()?;
+    let words = s3.link.client.get(url.split('?').next()?).send().await.ok()?.text().await.ok()?;
     Some(words.contains("Garage does not support") && !words.contains("patched for Shardproof"))
 }

@@ -1,10 +1,11 @@
 //! Transfers that are slow, that break, or that the store fails with an error.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::{Duration, Instant};
 
 use blake3::hash;
@@ -65,6 +66,18 @@ impl Site {
         count
     }
 
+    /// Delays the first request with each first line, but for probes, and counts them all.
+    fn delay_each_first(&self, delay: Duration) -> Arc<Mutex<BTreeMap<String, u32>>> {
+        let counts = Arc::new(Mutex::new(BTreeMap::new()));
+        let seen = counts.clone();
+        self.proxies[0].meddle(move |request| {
+            let mut seen = seen.lock().unwrap();
+            let count = seen.entry(request.into()).and_modify(|it| *it += 1).or_insert(1);
+            (*count == 1 && !request.contains("/probe")).then_some(Meddling::Delay(delay))
+        });
+        counts
+    }
+
     /// Flips a bit in the file of the block that holds these bytes, as a disk would.
     /// Garage renames other files meanwhile: from `.tmp…` once written, and to `.corrupted`.
     fn spoil_block(&self, part: &[u8]) {
@@ -92,13 +105,48 @@ fn assert_unavailable(read: Result<Bytes, Error>) {
     assert!(matches!(read, Err(Error::Unavailable(_))), "{:?}", read.map(|bytes| bytes.len()));
 }
 
-/// The second would land after a delete, and bring the blob back.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_slow_write_is_sent_once() {
+async fn a_request_of_any_kind_that_is_lost_is_sent_again() {
     let site = Site::start().await;
-    let sent = site.meddle("PUT", || Meddling::Delay(Duration::from_secs(3)));
-    site.put("blob", 10).await;
-    assert_eq!(sent.load(Relaxed), 1);
+    for blobs in [&site.blobs, &site.through_both().await] {
+        let sent = site.delay_each_first(Duration::from_secs(600));
+        let bytes = contents("blob", MIDDLING);
+        blobs.put("lost/written", bytes.clone()).await.unwrap();
+        assert_eq!(blobs.list("lost").await.unwrap(), ["lost/written"]);
+        assert_eq!(blobs.size("lost/written").await, Ok(MIDDLING as u64));
+        assert!(blobs.get("lost/written", hash(&bytes)).await.unwrap() == bytes);
+        blobs.delete("other").await.unwrap();
+        assert!(
+            sent.lock().unwrap().iter().any(|(request, &n)| request.contains("list-") && n == 2)
+        );
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_attempt_that_was_only_slow_undoes_no_later_change() {
+    const LATE: Duration = Duration::from_secs(4);
+    let site = Site::start().await;
+    let (sent, blobs) = (site.delay_each_first(LATE), &site.blobs);
+    site.put("new/deleted", 10).await;
+    site.proxies[0].meddle(|_| None);
+    blobs.delete_prefix("new").await.unwrap();
+
+    site.delay_each_first(LATE);
+    blobs.delete("other").await.unwrap();
+    site.proxies[0].meddle(|_| None);
+    let again = site.put("other", 10).await;
+
+    site.delay_each_first(LATE);
+    site.put("replaced", 10).await;
+    site.proxies[0].meddle(|_| None);
+    let replaced = site.put("replaced", 20).await;
+
+    tokio::time::sleep(LATE).await;
+    assert_eq!(Vec::from_iter(sent.lock().unwrap().values().copied()), [2]);
+    assert_eq!(blobs.list("").await.unwrap(), ["other", "replaced"]);
+    for (key, bytes) in [("other", again), ("replaced", replaced)] {
+        assert_eq!(blobs.get(key, hash(&bytes)).await, Ok(bytes));
+    }
 }
 
 /// Each takes half a minute.
@@ -343,8 +391,7 @@ async fn an_earlier_versions_copies_are_parted_once_and_then_outlive_a_bad_block
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_store_that_says_to_slow_down_is_asked_ever_less_often() {
     const REFUSALS: usize = 6;
-    let (site, asked) =
-        (Site::start().await, Arc::new(std::sync::Mutex::new([const { Vec::new() }; 3])));
+    let (site, asked) = (Site::start().await, Arc::new(Mutex::new([const { Vec::new() }; 3])));
     let (blob, seen) = (site.put("slow/read", MIDDLING).await, asked.clone());
     site.proxies[0].meddle(move |request| {
         let kind = ["slow/written", "slow/read", "list-type"]
