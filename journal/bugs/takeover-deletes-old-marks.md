@@ -8,6 +8,13 @@
 
 **Fix.** `mark` only marks. `keep_tidy`, which already ran each second beside the term, does the deleting. A restore leaves it to the next leader too.
 
+| seconds with no leader after SIGTERM, with 100 tenants and 2,900 marks | before | after |
+|---|---|---|
+| a hosted bucket's delays | 7.6, 7.9 and 8.2, with 70 deletes | 0.6 |
+| three sites, 30 to 60 ms apart | 97.5 and 107.6, with 77 deletes | 3.6 |
+
+Each figure is one run on a busy machine. What is left across sites does not depend on deletes. From reading, it is the opening's round trips in turn, and a first checkpoint of 4 MB.
+
 We then read the rest of a takeover for anything that grows with the service's age.
 
 | step | grows with | now |
