@@ -4,6 +4,7 @@ mod faults;
 #[allow(dead_code, reason = "it can also read a .r1cs file")]
 #[path = "../../../noir/src/tests/forger.rs"]
 mod forger;
+mod hostile;
 mod refusals;
 mod stored;
 
