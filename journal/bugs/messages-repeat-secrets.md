@@ -10,7 +10,7 @@
 | `north = "TOKEN"` for a list, or a secret that is a number in `--cell-stores` | serde: `invalid type: string "TOKEN"`. Those two readers left out the line, and we had taken them for safe. |
 | A node's URL with no scheme, or a key in the wrong place on the command line | clap |
 | A password in the URL of a market or a store | `--help`, which shows variables |
-| A key in the path of a node's URL | a node that repeats the path in its refusal; reqwest, if the URL also has a password, since its URL then differs from the one that we replaced; and the log at `debug` |
+| A key in the path of a node's URL | a node that repeats the path in its refusal. We also suspected reqwest's errors and the log at `debug`, but could not make those show it. |
 | A key given in place of its file | our own "there is no key at" |
 | A plain key given as a keystore | serde |
 | A token that ends in a newline, or a URL with a password | Python's `http.client` |
@@ -20,7 +20,7 @@
 
 | option | why not, or why |
 |---|---|
-| Mend each message | The relay and the market did, by replacing the whole URL, and three of the rows above got past that. Most of the text is not ours. |
+| Mend each message | The relay and the market did, by replacing the whole URL, and a node's refusal got past that. Most of the text is not ours. |
 | A type for secrets that prints nothing | It helps only until the value goes to a library. |
 | Hide all that looks like a key | Digests, ids and transaction hashes look the same. We do that only in errors of usage. |
 | **Check the text where it leaves, against what this process was given** | One place, `cli`'s `secrets.rs`, for errors, help and the log. An option is secret if its variable is hidden from `--help`. |
