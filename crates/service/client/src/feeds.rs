@@ -98,6 +98,11 @@ impl Client {
         self.transport.get_bytes(&self.path("verdicts.csv", from.into())).await
     }
 
+    /// For one reading of one cell's receipts, page by page.
+    pub fn catching_up(&self) -> CatchingUp<'_> {
+        CatchingUp { feed: self, pages: 0, end: None }
+    }
+
     /// The lines of one cell's receipts from number `from` on, as CSV.
     pub async fn receipts_csv(&self, from: impl Into<ReceiptCursor>) -> Result<Bytes, Error> {
         self.transport.get_bytes(&self.path("receipts.csv", from.into())).await
@@ -108,14 +113,49 @@ impl Client {
             .await
     }
 
-    async fn receipt_feed(&self, from: ReceiptCursor) -> Result<Vec<NumberedReceipt>, Error> {
-        feed(from, |cursor| self.receipt_page(cursor), NumberedReceipt::cursor).await
+    async fn receipt_feed(&self, mut from: ReceiptCursor) -> Result<Vec<NumberedReceipt>, Error> {
+        let (mut caught_up, mut all) = (self.catching_up(), Vec::new());
+        loop {
+            let page = self.receipt_page(from).await?;
+            let Some(last) = page.last() else { return Ok(all) };
+            from = last.cursor();
+            all.extend(page);
+            if caught_up.at(from).await {
+                return Ok(all);
+            }
+        }
     }
 
     fn path(&self, feed: &str, ReceiptCursor { from, after }: ReceiptCursor) -> String {
         let after = after.map(|digest| format!("&after={digest}")).unwrap_or_default();
         let cell = self.cell.map(|cell| format!("&cell={cell}")).unwrap_or_default();
         format!("/v1/{feed}?from={from}{after}{cell}")
+    }
+}
+
+/// A busy cell may have more receipts by the time that each page is read, and so never give an empty one.
+pub struct CatchingUp<'a> {
+    feed: &'a Client,
+    pages: u64,
+    /// The feed was shorter than this, after the reading began.
+    end: Option<u64>,
+}
+
+impl CatchingUp<'_> {
+    /// More than a cell makes while a page is read.
+    const AHEAD: u64 = 128;
+    const PAGES_A_PROBE: u64 = 4;
+
+    /// To be called after each page. Whether the reader has every receipt that there was when it began.
+    pub async fn at(&mut self, ReceiptCursor { from, .. }: ReceiptCursor) -> bool {
+        self.pages += 1;
+        if self.end.is_none() && self.pages.is_multiple_of(Self::PAGES_A_PROBE) {
+            // A number past the end is refused.
+            let ahead = from.saturating_add(Self::AHEAD);
+            let probe = self.feed.receipt_page(ahead.into()).await;
+            self.end = probe.is_err_and(|it| it.code() == Some(ErrorCode::Forked)).then_some(ahead);
+        }
+        self.end.is_some_and(|end| from >= end)
     }
 }
 

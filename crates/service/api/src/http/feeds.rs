@@ -27,8 +27,8 @@ use super::{Api, body::Binary};
 use crate::intake::store_error;
 
 const VERDICTS_A_PAGE: usize = 1000;
-/// A receipt has a line for each chunk and barrier, so it can be half a megabyte.
-const RECEIPTS_A_PAGE: usize = 16;
+/// If they are small. Each page waits for the stores, however short it is: see journal/reading-receipts.md.
+const RECEIPTS_A_PAGE: usize = 64;
 
 const VERDICT_COLUMNS: &str = "number,worker,tenant,batch,chunk,step,evidence,at";
 const RECEIPT_COLUMNS: &str =
@@ -174,8 +174,14 @@ async fn list_receipts(
     Query(cursor): Query<ReceiptCursor>,
 ) -> Answer<Json<Vec<NumberedReceipt>>> {
     let leader = feed_leader(&api, named, None).await?;
-    check_history(&leader, cursor).await?;
-    Ok(Json(receipt_page(leader, cursor.from).await?))
+    let page = receipt_page(leader.clone(), cursor.from).await;
+    // A page that names the caller's last receipt shows that the history is the same.
+    let first = page.as_ref().ok().and_then(|page| page.first());
+    if first.is_none_or(|it| cursor.after.is_some() && it.receipt.receipt.previous != cursor.after)
+    {
+        check_history(&leader, cursor).await?;
+    }
+    Ok(Json(page?))
 }
 
 /// Export receipts as CSV, a row for each line (operators and markets)

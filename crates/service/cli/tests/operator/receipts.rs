@@ -159,7 +159,7 @@ async fn longest_pause_of_the_leader(rig: &Rig, during: impl Future) -> Duration
 #[tokio::test(flavor = "multi_thread")]
 async fn the_feed_and_its_export_resume_anywhere_through_the_archive_and_a_crash() {
     // More than a page, and mostly archived.
-    const JOBS: u64 = 18;
+    const JOBS: u64 = 66;
     let rig = Rig::start(1, "--recent-batches 2", None).await;
     for batch in 0..JOBS {
         rig.submit(batch).await;
@@ -171,6 +171,8 @@ async fn the_feed_and_its_export_resume_anywhere_through_the_archive_and_a_crash
     let batches: BTreeSet<_> = all.iter().map(|entry| entry.receipt.receipt.batch).collect();
     assert!(batches.into_iter().eq(0..JOBS));
 
+    let page = rig.operator.receipt_page(all[0].cursor()).await.unwrap();
+    assert_eq!(page, all[1..65]);
     for from in [0, 1, JOBS - 1, JOBS] {
         let rest = &all[from as usize..];
         assert_eq!(rig.operator.receipts(from).await.unwrap(), rest);
@@ -217,4 +219,33 @@ async fn a_liar_earns_nothing_for_a_job_that_is_cancelled_while_it_is_being_foun
     let of_liar = lines(&receipts[0].receipt.receipt).filter(|(by, _)| *by == liar);
     let credits: BTreeSet<_> = of_liar.map(|(_, line)| line.credit).collect();
     assert_eq!(credits, [Credit::Forfeited].into());
+}
+
+/// The cell makes three receipts during each call, so it never gives an empty page.
+#[tokio::test]
+async fn the_reading_of_a_busy_cell_ends_and_has_all_that_was_there_when_it_began() {
+    use axum::{Json, extract::Query, http::StatusCode};
+    use shardproof_protocol::api::{NumberedReceipt, ReceiptCursor};
+    use shardproof_protocol::{API_PROTOCOL, Identity, SignedReceipt, VERSION_HEADER};
+    use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+
+    static COUNT: AtomicU64 = AtomicU64::new(1000);
+    let receipt = SignedReceipt::sign(&Identity::from_seed([1; 32]), Receipt::default());
+    let page = async move |Query(ReceiptCursor { from, .. })| {
+        let count = COUNT.fetch_add(3, SeqCst);
+        let entry = |number| NumberedReceipt { number, receipt: receipt.clone() };
+        let (status, body) = match from > count || count > 3000 {
+            true => (StatusCode::CONFLICT, json!({ "code": "forked", "message": "past the end" })),
+            false => (StatusCode::OK, json!(Vec::from_iter((from..count).take(64).map(entry)))),
+        };
+        (status, [(VERSION_HEADER, API_PROTOCOL.version.to_string())], Json(body))
+    };
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let routes = axum::Router::new().route("/v1/receipts", axum::routing::get(page));
+    tokio::spawn(axum::serve(listener, routes).into_future());
+    let client =
+        shardproof_client::Client::new(shardproof_client::ClientConfig::new(vec![url], "t"));
+    let all = client.unwrap().receipts(0).await.unwrap();
+    assert!(all.len() >= 1000 && all.iter().map(|it| it.number).eq(0..all.len() as u64));
 }

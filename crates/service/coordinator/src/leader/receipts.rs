@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use futures::{StreamExt, TryStreamExt, future::ready, stream};
+use futures::{StreamExt, stream};
 use shardproof_protocol::{SignedReceipt, api::Receipt};
 use tokio::sync::OnceCell;
 
@@ -12,11 +12,18 @@ use crate::backup::contents::given_up;
 use crate::records::{Lookup, ReceiptRecord, Stored, key};
 use crate::storing::StoredValue;
 
+/// A page ends with the receipt that gives it so many lines, which are about 6 MB as JSON. One receipt
+/// can have ten thousand.
+const LINES_A_PAGE: usize = 1 << 17;
+/// So many receipts of a page are read from the bucket at once.
+const READS_AT_ONCE: usize = 64;
+
 /// What restores have given up, which is read only if it is needed.
 type GivenUp = OnceCell<BTreeSet<String>>;
 
 impl Leader {
-    /// At most `limit` entries of the feed, from this number on, each with its number.
+    /// At most `limit` entries of the feed, from this number on, each with its number. Large ones make
+    /// a shorter page.
     pub async fn receipts(&self, from: u64, limit: usize) -> Result<Vec<(u64, SignedReceipt)>> {
         let page = self.call(move |core| core.proving(|it| it.receipts(from, limit))).await;
         let keys = key::receipt(0)..=key::receipt(from.saturating_add(limit as u64));
@@ -27,16 +34,18 @@ impl Leader {
         let receipts = stream::iter(receipts).map(|(number, found)| async move {
             Ok((number, self.receipt(number, found, given_up).await?))
         });
-        // A page ends before a receipt that cannot be read, so that those before it can be had.
-        let mut page = Vec::new();
-        let read = receipts.buffered(16).try_for_each(|receipt| {
-            page.push(receipt);
-            ready(Ok(()))
-        });
-        match read.await {
-            Err(error) if page.is_empty() => Err(error),
-            _ => Ok(page),
+        let (mut receipts, mut page, mut lines) = (receipts.buffered(READS_AT_ONCE), Vec::new(), 0);
+        while lines < LINES_A_PAGE {
+            let entry: (u64, SignedReceipt) = match receipts.next().await {
+                Some(Ok(entry)) => entry,
+                Some(Err(error)) if page.is_empty() => return Err(error),
+                // It ends before a receipt that cannot be read, so that those before it can be had.
+                _ => break,
+            };
+            lines += entry.1.receipt.workers.iter().map(|it| it.lines.len()).sum::<usize>();
+            page.push(entry);
         }
+        Ok(page)
     }
 
     /// Whether the feed may have a stand-in.

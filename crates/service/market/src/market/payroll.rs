@@ -35,6 +35,7 @@ impl Market {
         let Config { service, signers, .. } = &self.config;
         let (feed, mut from, mut step) =
             (service.in_cell(cell), self.books.place(cell, u64::MAX)?, 1);
+        let mut caught_up = feed.catching_up();
         loop {
             let page = match feed.receipt_page(from).await {
                 Err(error) if error.code() == Some(ErrorCode::Forked) && from.from > 0 => {
@@ -54,6 +55,9 @@ impl Market {
                 step = 1;
             }
             from = last.cursor();
+            if caught_up.at(from).await {
+                break;
+            }
         }
         locked(&self.cells).get_mut(cell as usize).into_iter().for_each(|is_read| *is_read = true);
         Ok(())
