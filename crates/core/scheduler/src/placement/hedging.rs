@@ -14,8 +14,8 @@ use crate::{
     Scheduler, Time,
     runs::{Reason, Run},
     tuning::{
-        FREE_HEDGES, FRUITLESS_OFFERS, JITTER, LATE_PRICING_BURST, MOST_PLACED, MOST_SLACK,
-        PATIENCE_A_HEDGE, PRICING_PERIOD, QUEUED_PRICING_BURST, REQUESTS_A_HEDGE,
+        FREE_HEDGES, FRUITLESS_OFFERS, JITTER, MOST_PLACED, MOST_SLACK, PATIENCE_A_HEDGE,
+        REQUESTS_A_HEDGE,
     },
     worker::Worker,
 };
@@ -62,9 +62,7 @@ impl Scheduler {
             if fruitless == FRUITLESS_OFFERS {
                 return;
             }
-            if !(is_late || has_idle && self.may_move(&self.runs[&id]))
-                || !self.pay_for_pricing(is_late)
-            {
+            if !(is_late || has_idle && self.may_move(&self.runs[&id])) {
                 continue;
             }
             // A request that is only queued moves to an idle worker, and only for a lasting gain.
@@ -103,19 +101,6 @@ impl Scheduler {
                 slot.next_offer[usize::from(is_late)] = self.now + pause;
             }
         }
-    }
-
-    /// Whether one more hedge may be priced now. A lone job leaves the leader time for all of them.
-    fn pay_for_pricing(&mut self, is_late: bool) -> bool {
-        if !self.admission.is_shared() {
-            return true;
-        }
-        let burst = if is_late { LATE_PRICING_BURST } else { QUEUED_PRICING_BURST };
-        let may = self.priced_until <= self.now + burst;
-        if may {
-            self.priced_until = self.priced_until.max(self.now) + PRICING_PERIOD;
-        }
-        may
     }
 
     fn may_move(&self, run: &Run) -> bool {
