@@ -1,6 +1,7 @@
 //! The commands of `shardproof`, and what `shardproof-lab` shares with them.
 
 mod account;
+mod allocator;
 mod autoscaler;
 mod cell_stores;
 pub mod commands;

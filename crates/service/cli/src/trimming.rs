@@ -11,6 +11,7 @@ pub fn start() {
         loop {
             thread::sleep(PERIOD);
             shardproof_kernels::trim_heaps();
+            crate::allocator::purge();
         }
     });
 }
