@@ -42,4 +42,4 @@ The first three pairs had [a rig that took the disk from the stores](taped-load.
 
 **We guessed that the split would keep the peaks, and it did not.** An overloaded coordinator's is 30 to 46% higher either way. So the extra is in small blocks, probably in jemalloc's four arenas for each core, which keep free pages for ten seconds. Fewer arenas and a shorter decay are the next things to try. The trimming thread now purges those arenas too. That came after these runs, and the soak has not been repeated.
 
-A worker's peak with real proving was not measured at full size. Hives of 50 taped workers had the new allocator in all the later runs, and peaked at 177 to 245 MiB. In the earlier ones, on glibc, they peaked at 144 to 211.
+With real proving of 2^19 gates on three workers, one run each, a worker peaked at 149 MiB for 507f417b's 147. The coordinator, which also made the keys, peaked at 632 for 491. Hives of 50 taped workers had the new allocator in all the later runs, and peaked at 177 to 245 MiB. In the earlier ones, on glibc, they peaked at 144 to 211.
