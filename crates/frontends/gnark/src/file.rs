@@ -36,8 +36,8 @@ fn header(start: &[u8]) -> Option<[u64; 8]> {
     let words: [u64; 8] = std::array::from_fn(|at| u64::from_le_bytes(words[at]));
     let [length, major, minor, patch, sections @ ..] = words;
     let sections = sections.into_iter().fold(32, u64::saturating_add);
-    (major.max(minor).max(patch) < 1 << 16 && sections < length && length < 1 << 48)
-        .then_some(words)
+    let is_version = (1..1 << 16).contains(&major.max(minor).max(patch));
+    (is_version && sections < length && length < 1 << 48).then_some(words)
 }
 
 /// Up to 0.10 the whole file was a map of CBOR.

@@ -79,6 +79,8 @@ fn other_kinds_of_system() {
     file_refused("from gnark 0.10.0", |it| it.minor = 10);
     refused(b"\xb0dLogs\xf6".into(), "0.10 or earlier");
     refused(b"\x1f\x8b".into(), "gzip");
+    // Its count and its constant read as a length, the version 0.0.0 and a section.
+    refused(solved(&[Fr::ONE; 300]), "not a constraint system");
 }
 
 #[test]
