@@ -17,7 +17,7 @@ The reviewer wrote none of it, and tried to get a false proof: a statement that 
 | The conversion eliminates a wire that is read | Reads are shared with every window, and the window's own check refuses to eliminate those. |
 | A public or committed wire depends on the challenge | Only a wire newer than the challenge can be bound, and the reader refuses a file in which one of those is newer. |
 | A skipped instruction is a constraint | In gnark 0.16.3, neither hints nor batched inverses give its setup a constraint. The count of constraints is compared too. |
-| gnark unpacks the instructions differently | Its packer's two kinds of run were read beside ours. We refuse all that it would read to another length. |
+| gnark unpacks the instructions differently | Its two kinds of run, for words of 64 bits, were read beside ours. We refuse a run that it would read to another length. |
 
 **The adapters** were read beside SP1's verifier 6.1.0 and RISC Zero's. The order of inputs, the masks and the halves agree.
 A match starts only at a multiple of five. The verifier refuses inputs that are not below the modulus, or not five for each witness, and the registry records only what a verifier took. So a seal cannot shift, pad or alias a witness.
@@ -30,7 +30,7 @@ If the import takes one, a forger fills all cells of the rows, unused cells and 
 Of 100,000 systems, 56,965 were imported, and half of those had tables. **All 133,722 forgeries were true statements.** That run skipped the import's own check and drew the layout. The test keeps the first 1,000 systems.
 For 257 of them a real proof was made, and none could be made once a read was changed.
 
-To see whether it could find anything, 13 faults were planted, one at a time, and 6,000 systems tried on each.
+To see whether it could find anything, 13 faults were planted, one at a time, and 6,000 systems of a slightly earlier drawing tried on each.
 
 | fault | systems with a false statement | what else notices |
 |---|---:|---|
@@ -56,12 +56,24 @@ The import's check refused every false system of the first eight. It ends at the
 - 54,000 files of gnark were damaged section by section, with the header mended, and taken through to rows. The damage included cuts, huge lengths and 100,000 levels of nesting. None panicked or took over 10 ms, and the process peaked at 7.5 MB. Every prefix of two systems and six witnesses was refused.
 - gnark 0.16.3 wrote 19 new circuits with the manual's own lines. They have ranges of 1 to 254 bits, bytes, emulated fields, SHA-256, extreme thresholds of compression, and hand-written uses of the challenge. Sixteen were imported and took their witnesses. A witness that holds only at the manual's challenge, `2^200`, was rejected. Two circuits were rightly refused, and the last is below.
 
+## As a user
+
+The manual was followed with real processes: one coordinator, two workers and anvil. The circuit was a new one of five public inputs, with range checks, an emulated field and fifth powers.
+
+- Four batches became a span, which the relay recorded. One had exit code 1, and one another root of keys.
+- `SP1Adapter` got 14 calls with the proof, and the same without it, before and after the record. It took the two good batches, and without a proof only once they were recorded. It refused the other two, and statements that were edited, cut, padded, lengthened, reordered or raised by the modulus.
+- With the workers paused, three more batches were submitted, and one was cancelled and replaced. The service was backed up, and restored into an empty folder. All three and their span were then proved with the right statements, and the contract took each proof.
+- One block of SHA-256 was proved by `prove` and by the service, under one key.
+
+**One fault was mended.** A solved witness reads as a header of version 0.0.0. So with `--program` and `--witness` swapped, the message blamed gnark's version.
+
 ## Left as it is
 
-- **The check can refuse a sound import.** It does not see that `X² + X² − v`, from two wires, is a safe denominator. The message then says "please report that". No gadget writes this, and 1 of the 100,000 drawn systems had such a refusal.
+- **The check can refuse a sound import.** It does not see that `X² + X² − v`, from two wires, is a safe denominator. The message then says "please report that". No gadget writes this, and 1 of the 100,000 drawn systems got that message.
 - A constraint of over 16,384 terms is refused with the advice to use another layout, which a system with tables lacks. This was read, and not met.
+- `inspect` refuses a solved witness beside a converted circuit, as "not a .wtns file". It needs gnark's own file.
 - Memory is linear in the file, but a crafted one could take some hundreds of times its size: 16 terms of 48 bytes for each term of two. Only the tenant's own machine reads these files.
 
 ## Not checked
 
-SP1's or RISC Zero's real wrapper; the sources of gnark before 0.16.3; a system with tables that is cut into several windows; and the quintic passes, which are older and have their own check.
+SP1's or RISC Zero's real wrapper; `RiscZeroAdapter` on a chain; a lying worker; the sources of gnark before 0.16.3; a system with tables that is cut into several windows; and the quintic passes, which are older and have their own check.
