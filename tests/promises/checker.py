@@ -433,8 +433,10 @@ class Record:
 
     def challenges(self, view):
         asked = collections.defaultdict(dict)
+        # A run that may be ahead of the marks ends with any restore, so none excuses its second challenge.
+        excuses = [cut["at"] for cut in self.cuts if cut["kind"] != "restore" or not self.run.get("marks_trail")]
         for event in (event for log in self.logs.values() for event in log if event["event"] == "seen"):
-            era = bisect.bisect([cut["at"] for cut in self.cuts], event["at_ms"] / 1000)
+            era = bisect.bisect(excuses, event["at_ms"] / 1000)
             firsts = asked[
                 event["run"], era, event["tenant"], event["batch"], event["chunk"], event["step"], event["bound"]
             ]

@@ -1,8 +1,9 @@
 //! Whether the bucket has more to do than it can.
 //!
-//! Every barrier waits for a mark, so marks show it first. Uploads, keys and further runs would then
-//! take the bucket from the runs that are under way, and no proof would come. So uploads and runs
-//! are held back, and let go by degrees. Keys come from the coordinators' disks meanwhile.
+//! Marks follow the barriers, and show it first. Once they are late, barriers wait. Uploads, keys and
+//! further runs would then take the bucket from the runs that are under way, and no proof would come.
+//! So uploads and runs are held back, and let go by degrees. Keys come from the coordinators' disks
+//! meanwhile.
 
 use crate::{
     Scheduler, Time,
@@ -17,7 +18,7 @@ pub struct Strain {
 }
 
 impl Scheduler {
-    /// A barrier has `waited` so long for its mark, on a bucket whose `quickest` mark took so long.
+    /// The core has `waited` so long for a mark, on a bucket whose `quickest` mark took so long.
     pub fn note_mark(&mut self, waited: Time, quickest: Time) {
         let (strain, slow) = (&mut self.strain, SLOW_MARK + 4 * quickest);
         // One stall is no strain, however long.

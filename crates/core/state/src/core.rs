@@ -2,18 +2,22 @@
 //! disk and no clock. Calls and the time go in, and [`Action`]s come out.
 //!
 //! Whoever drives it owes it three things.
-//! - Commits are applied in order, and reported by [`Core::committed`]. If one fails, the core is
-//!   thrown away, and a new one recovers from the store. A challenge waits for more: the commits
-//!   before it must be in the bucket too, so that no loss of the metadata store frees a liar.
+//! - Commits are applied in order, and reported by [`Core::applied`]. If one fails, the core is
+//!   thrown away, and a new one recovers from the store. Once a mark in the bucket holds the commit
+//!   that is [`Core::awaited`], that is reported by [`Core::marked`].
 //! - What a call returned is shown to nobody until a commit issued after the call has succeeded,
 //!   if need be an empty one. So no answer is stale, or ahead of the disk.
 //! - [`Core::actions`] is called after each batch of calls, and at [`Core::next_wake`].
 
-use std::{collections::BTreeSet, mem::take, sync::Arc};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    mem::take,
+    sync::Arc,
+};
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha12Rng;
-use shardproof_accountable::Commits;
+use shardproof_accountable::{Commits, Durable};
 use shardproof_capacity::Sizing;
 use shardproof_circuit::Digest;
 use shardproof_protocol::api::{Drain, Drained};
@@ -35,6 +39,7 @@ use crate::{
     records::{Convict, Due, Records, Shelf, Shelved, key, put},
     setback::Setback,
     time::{MILLISECOND, Time},
+    trail::Trail,
 };
 
 const TICK: Time = 100 * MILLISECOND;
@@ -105,15 +110,15 @@ pub struct Core {
     proving: Proving,
     lots: Lots,
     instruments: Option<Arc<dyn Instruments>>,
-    moves: Commits<Next>,
-    /// The moves that send a new challenge.
-    challenges: Commits<Next>,
+    /// Each with the commit that a mark must hold by then. Only a new challenge needs one.
+    moves: Commits<(u64, Next)>,
+    /// Those that lack only their marks.
+    challenges: VecDeque<Durable<(u64, Next)>>,
+    trail: Trail,
     /// Convicts who are yet to be told. A ban is never shown before a mark holds its verdict.
     dismissals: Commits<Address>,
     /// The convicts of other cells.
     adopted_bans: Vec<Convict>,
-    issued: u64,
-    awaited: u64,
     effects: Commits<Action>,
     actions: Vec<Action>,
     now: Time,
@@ -144,14 +149,13 @@ impl Core {
             ledger: Ledger::recover(now, limits, rng.random(), records.ledger, circuits),
             fleet,
             instruments: rules.instruments.clone(),
+            trail: Trail::new(rules.mark_lag),
             proving: Proving::recover(now, rules, rng.random(), records.proving),
             lots: Lots::default(),
             moves: Commits::default(),
-            challenges: Commits::default(),
+            challenges: VecDeque::new(),
             dismissals: Commits::default(),
             adopted_bans: records.banned,
-            issued: 0,
-            awaited: 0,
             effects: Commits::default(),
             actions: Vec::new(),
             now,
@@ -285,6 +289,7 @@ impl Core {
     pub fn actions(&mut self) -> Vec<Action> {
         if self.now >= self.next_tick {
             self.next_tick = self.now + TICK;
+            self.trail.tick(self.now);
             self.ledger(Ledger::tick);
             self.proving.review_lost_slices(|tenant, batch| self.ledger.gets_no_run(tenant, batch));
             self.ledger.pause(self.proving.pauses());
@@ -331,14 +336,14 @@ impl Core {
 
     /// The second half.
     pub fn marked(&mut self, number: u64) {
-        self.challenges.confirm(number);
+        self.trail.confirm(number);
         self.dismissals.confirm(number);
         self.route();
     }
 
-    /// The latest commit whose mark a challenge or a dismissal has had to wait for.
+    /// The latest commit for which a mark is wanted.
     pub fn awaited(&self) -> u64 {
-        self.awaited
+        self.trail.asked()
     }
 
     /// Final records move to the blob store, so that the metadata store does not grow with time.
@@ -419,9 +424,7 @@ impl Core {
                     lots::Event::Order(session, order) => Action::Order(session, order),
                     lots::Event::Ended(lot, reply) => Action::LotEnded(lot, reply),
                 });
-            } else if let Some(next) =
-                self.moves.next_durable().or_else(|| self.challenges.next_durable())
-            {
+            } else if let Some(next) = self.next_move() {
                 self.proving.proceed(next);
             } else if let Some(convict) = self.dismissals.next_durable() {
                 self.fleet.dismiss(*convict, "convicted of a lie, and banned");
@@ -431,6 +434,17 @@ impl Core {
                 return;
             }
         }
+    }
+
+    fn next_move(&mut self) -> Option<Durable<Next>> {
+        let next = loop {
+            match self.moves.next_durable() {
+                Some(next) if !self.trail.is_marked(next.0) => self.challenges.push_back(next),
+                Some(next) => break next,
+                None => break self.challenges.pop_front_if(|it| self.trail.is_marked(it.0))?,
+            }
+        };
+        next.narrow(|(_, next)| Ok::<_, ()>(next)).ok()
     }
 
     fn ledger_said(&mut self, event: ledger::Event) {
@@ -461,10 +475,10 @@ impl Core {
         match event {
             Commit(writes) => self.commit(writes),
             OnceDurable(next) if next.is_challenge() => {
-                self.awaited = self.issued;
-                self.challenges.once_durable(next)
+                let needed = self.trail.need(self.now, self.proving.may_be_ahead(&next));
+                self.moves.once_durable((needed, next))
             }
-            OnceDurable(next) => self.moves.once_durable(next),
+            OnceDurable(next) => self.moves.once_durable((0, next)),
             Run(task) => self.actions.push(Action::Run(task)),
             Progress(run, effort) => self.ledger.progress(run, effort),
             Proved(run, proved, signers) => {
@@ -479,7 +493,8 @@ impl Core {
             Release(worker, run) => self.fleet.release(worker, run),
             Convicted(verdict) => {
                 self.fleet.ban((&verdict).into());
-                self.awaited = self.issued;
+                // A verdict is what allows a second challenge, so it must outlast the metadata store.
+                self.trail.catch_up();
                 self.dismissals.once_durable(verdict.worker());
             }
         }
@@ -510,8 +525,9 @@ impl Core {
     /// Queues these writes behind all earlier ones.
     pub fn commit(&mut self, writes: Vec<Write>) {
         self.effects.issue();
-        self.issued = self.challenges.issue();
         self.dismissals.issue();
-        self.actions.push(Action::Commit { number: self.moves.issue(), writes });
+        let number = self.moves.issue();
+        self.trail.issue(number, self.now);
+        self.actions.push(Action::Commit { number, writes });
     }
 }

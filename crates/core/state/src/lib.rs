@@ -19,3 +19,4 @@ pub mod records;
 pub mod setback;
 pub mod spec;
 pub mod time;
+mod trail;

@@ -36,6 +36,7 @@ const WORKERS: usize = 3;
 /// So many clusters share a test's crashes. Each crash is mostly a wait: the new leader gives the
 /// frozen workers three seconds to report.
 const LANES: u64 = 3;
+const NO_LAG: &[&str] = &["--mark-lag", "0"];
 /// Only there to end a test that would hang.
 const FOR_EVER: Duration = Duration::from_secs(180);
 
@@ -44,6 +45,7 @@ struct Rig {
     tenant: Tenant,
     fuse: PathBuf,
     lane: u64,
+    gates: u64,
     /// Whether a crash has left replies in the blob store.
     has_stored_replies: Cell<bool>,
     dir: Scratch,
@@ -59,13 +61,23 @@ fn in_each_lane(test: impl AsyncFn(u64) + Sync) {
 
 impl Rig {
     async fn start(lane: u64, scheme: Scheme, gates: u64, lie: Option<&str>) -> Self {
+        Self::with(&[], lane, scheme, gates, lie).await
+    }
+
+    async fn with(
+        options: &[&str],
+        lane: u64,
+        scheme: Scheme,
+        gates: u64,
+        lie: Option<&str>,
+    ) -> Self {
         let (binary, dir) = (Path::new(env!("CARGO_BIN_EXE_shardproof")), Scratch::new());
         let setup = OneMachine::new(binary, dir.path()).setup_under(scheme, gates).unwrap();
         let mut plan = ClusterConfig::new(binary, dir.path(), setup, vec!["tenant".into()]);
         let fuse = dir.path().join("fuse");
         // A hedge repeats work on purpose, and would hide work that a crash repeats.
         let command = ["fused-coordinator", "--no-hedging", "--fuse", fuse.to_str().unwrap()];
-        plan.coordinator_command = command.map(String::from).into();
+        plan.coordinator_command = command.iter().chain(options).map(|it| it.to_string()).collect();
         plan.worker_flags = vec!["--threads".into(), "1".into()];
         let cluster = Cluster::start(plan).await.unwrap();
         let mut flags = vec!["--log-requests".to_owned()];
@@ -84,7 +96,7 @@ impl Rig {
         let tenant = Tenant::register("tenant", config, generator, &circuit, Some(gates / chunks))
             .await
             .unwrap();
-        Self { cluster, tenant, fuse, lane, has_stored_replies: Cell::new(false), dir }
+        Self { cluster, tenant, fuse, lane, gates, has_stored_replies: Cell::new(false), dir }
     }
 
     /// The sides of the writes whose keys start with `aim` are numbered from 0. This proves a batch
@@ -210,17 +222,30 @@ impl Rig {
 
 #[test]
 fn no_crash_shows_a_second_challenge_or_redoes_a_chunk() {
-    in_each_lane(async |lane| crash_at_every_write(lane, Scheme::Pst, GATES_FOR_LONG_SLICES).await);
+    in_each_lane(async |lane| {
+        crash_at_every_write(Rig::start(lane, Scheme::Pst, GATES_FOR_LONG_SLICES, None).await).await
+    });
+}
+
+#[test]
+fn nor_does_one_while_each_challenge_waits_for_its_mark() {
+    in_each_lane(async |lane| {
+        crash_at_every_write(Rig::with(NO_LAG, lane, Scheme::Pst, GATES, None).await).await
+    });
 }
 
 #[test]
 fn nor_does_one_while_small_slices_share_blobs() {
-    in_each_lane(async |lane| crash_at_every_write(lane, Scheme::Pst, GATES).await);
+    in_each_lane(async |lane| {
+        crash_at_every_write(Rig::start(lane, Scheme::Pst, GATES, None).await).await
+    });
 }
 
 #[test]
 fn nor_does_one_under_powers_of_tau() {
-    in_each_lane(async |lane| crash_at_every_write(lane, Scheme::Powers, GATES).await);
+    in_each_lane(async |lane| {
+        crash_at_every_write(Rig::start(lane, Scheme::Powers, GATES, None).await).await
+    });
 }
 
 /// In a fleet's first job, a stranger may do only the first step of another worker's chunk.
@@ -234,8 +259,7 @@ fn nor_does_one_just_after_a_strangers_trial() {
     });
 }
 
-async fn crash_at_every_write(lane: u64, scheme: Scheme, gates: u64) {
-    let rig = Rig::start(lane, scheme, gates, None).await;
+async fn crash_at_every_write(rig: Rig) {
     let (mut jobs, barriers) = (0, Cell::new(0));
     let mut check = async |Proved { status, .. }| {
         assert_eq!((status.tries, status.attempts), (1, 1));
@@ -257,7 +281,7 @@ async fn crash_at_every_write(lane: u64, scheme: Scheme, gates: u64) {
     let (_, tally) = rig.receipts(jobs).await;
     let credited = tally.proved.values().flatten();
     assert!(credited.clone().all(|(credit, _)| *credit == Credit::Used));
-    assert_eq!(credited.map(|(_, rows)| rows).sum::<u64>(), jobs * barriers * gates);
+    assert_eq!(credited.map(|(_, rows)| rows).sum::<u64>(), jobs * barriers * rig.gates);
 }
 
 #[test]

@@ -95,6 +95,7 @@ mod tests {
             fork: None,
             began: 0,
             replayed: None,
+            marking: Default::default(),
             tenant: "alice".into(),
             batch: 0,
             first_receipt: 0,

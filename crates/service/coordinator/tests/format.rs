@@ -30,6 +30,7 @@ fn no_record_changes_its_shape_unless_the_format_changes_its_number() {
         Cause,
         Finding,
         Head,
+        Marking,
         Credit,
         Scheme,
         SpanMode,

@@ -11,6 +11,7 @@ mod early;
 mod key_recalls;
 mod lost_slices;
 mod lots;
+mod marking;
 mod patience;
 mod pieces;
 mod places;
@@ -78,6 +79,8 @@ pub struct Rules {
     /// An unproved run that should take one core less than this is replayed at once. On a busy machine,
     /// waiting for idle cores would make it take about a hundred times as long.
     pub quick_replay: Time,
+    /// How far challenges may be ahead of the bucket's marks. With zero, each waits for its own.
+    pub mark_lag: Time,
     /// For the lab.
     pub instruments: Option<Arc<dyn Instruments>>,
 }
@@ -90,6 +93,7 @@ impl Default for Rules {
             starts_early: true,
             wait_for_witness: 24 * 3600 * SECOND,
             quick_replay: SECOND,
+            mark_lag: 2 * SECOND,
             instruments: None,
         }
     }

@@ -85,7 +85,7 @@ impl Proving {
     pub(super) fn new_record(&self, spec: &RunSpec, manifest: Stored) -> RunRecord {
         let plan = Plan::new(&spec.key, spec.witnesses.into(), self.rules.grouping);
         let record = RunRecord::new(spec, manifest, &plan, self.feed_head().count);
-        RunRecord { fork: self.fork(), ..record }
+        RunRecord { fork: self.fork(), marking: self.marking(), ..record }
     }
 
     /// Carries on with a run that is, or is about to be, on record.
@@ -94,6 +94,10 @@ impl Proving {
         self.accept_lots(&spec.job);
         if !self.has_whole_journal(id) {
             tracing::error!(run = %id, "its journal is damaged");
+            return self.emit(Event::Stuck(id));
+        }
+        if self.may_lack_barriers(id) {
+            tracing::warn!(run = %id, "the metadata store may have lost its last barriers");
             return self.emit(Event::Stuck(id));
         }
         self.report_progress(id);

@@ -53,6 +53,9 @@ pub struct RunRecord {
     /// If it has no proof, and its audit goes on in turns.
     #[serde(deserialize_with = "none_at_the_end")]
     pub replayed: Option<Replayed>,
+    /// Whether its challenges wait for marks.
+    #[serde(deserialize_with = "none_at_the_end")]
+    pub marking: Marking,
 }
 
 /// How far the audit of an unproved run has come.
@@ -64,6 +67,18 @@ pub struct Replayed {
     pub answers: u64,
     /// In each of these, every such answer is true or a convict's.
     pub chunks: BTreeSet<u32>,
+}
+
+/// How a run's journal stands to the bucket's marks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Marking {
+    /// A mark holds the cause of each of its challenges, as in every run before format 10.
+    #[default]
+    InStep,
+    /// Its challenges may be ahead of the marks. Its journal is whole while this history lasts.
+    Trailing(Id),
+    /// They may have been, and a leader has since rebuilt the metadata store from a mark.
+    Rebuilt,
 }
 
 /// Enough to replay a run's requests once its job has moved on.
@@ -96,6 +111,7 @@ impl RunRecord {
             statement: spec.statement,
             calculated: spec.calculated.as_deref().cloned(),
             fork: None,
+            marking: Marking::InStep,
             began: spec.began,
             replayed: None,
         }

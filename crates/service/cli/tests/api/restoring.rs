@@ -131,7 +131,8 @@ async fn so_does_an_empty_store() {
 
 #[tokio::test]
 async fn a_liar_is_convicted_though_the_metadata_store_is_lost_after_its_lie() {
-    let service = Service::start(Shape { workers: 0, log_chunk: 9, ..SMALL }).await;
+    let shape = Shape { workers: 0, log_chunk: 9, flags: "--mark-lag 0", ..SMALL };
+    let service = Service::start(shape).await;
     let (fleet, operator) = (&service.cluster.fleet, service.cluster.operator().unwrap());
     fleet.add(rogue("lie:wires,wait:500")).unwrap();
     service.submit(0, 0).await.unwrap();
@@ -148,6 +149,30 @@ async fn a_liar_is_convicted_though_the_metadata_store_is_lost_after_its_lie() {
     service.proved(0, 0).await;
     let convicts = operator.verdicts(0).await.unwrap().into_iter().map(|verdict| verdict.worker);
     assert_eq!(Vec::from_iter(convicts), [fleet.workers()[0].address]);
+}
+
+/// Its challenges may have been ahead of the marks.
+#[tokio::test]
+async fn by_default_a_live_job_gets_a_fresh_run_after_a_restore() {
+    let service = Service::start(Shape { workers: 0, log_chunk: 9, ..SMALL }).await;
+    let (fleet, operator) = (&service.cluster.fleet, service.cluster.operator().unwrap());
+    fleet.add(rogue("wait:500")).unwrap();
+    service.submit(0, 0).await.unwrap();
+    let has_gone_on = async || service.alice.status(0).await.unwrap().barriers_passed >= 2;
+    eventually("a challenge", has_gone_on).await;
+    fleet.workers()[0].process.kill();
+    let stopped = service.stop().await;
+    stopped.set_all(&Contents::new()).await;
+    restore(&service, stopped).await;
+    fleet.add(vec![Role::Worker]).unwrap();
+    service.proved(0, 0).await;
+    service.await_receipts(2).await;
+    let receipts = operator.receipts(0).await.unwrap().into_iter().map(|it| it.receipt.receipt);
+    let runs = BTreeSet::from_iter(receipts.map(|it| (it.proved, it.run)));
+    let [(false, first), (true, second)] = Vec::from_iter(runs)[..] else { panic!("not two runs") };
+    assert_ne!(first, second);
+    assert_eq!(service.alice.status(0).await.unwrap().tries, 1);
+    assert_eq!(operator.verdicts(0).await.unwrap(), []);
 }
 
 #[tokio::test]

@@ -5,12 +5,16 @@
 //! mark in the bucket holds that. The only other way to it is [`Committed::provisional`].
 
 use std::ops::{Deref, RangeInclusive};
+use std::time::Duration;
 
 use futures::future::Either;
 use shardproof_protocol::api::ErrorCode;
 use shardproof_store::{Error, Sealed, Unmarked};
+use tokio::time::sleep;
 
 use super::{Leader, Result, term_over, unavailable};
+
+const BETWEEN_TRIES: Duration = Duration::from_secs(1);
 
 /// The keys of some records.
 pub(crate) type Keys = RangeInclusive<String>;
@@ -87,6 +91,21 @@ impl<'a, T> Committed<'a, T> {
     ) -> Result<Marked<T>> {
         let records = self.answer.as_ref().map(records).unwrap_or_default();
         self.marked(records).await
+    }
+
+    /// The same, for an answer that cannot be had again. It outwaits a bucket that takes no marks.
+    pub(crate) async fn marked_at_last(
+        self,
+        records: impl FnOnce(&T) -> Vec<Keys>,
+    ) -> Result<Marked<T>> {
+        let answer = self.answer?;
+        for keys in records(&answer) {
+            while self.leader.check_marked(keys.clone()).await.is_err() {
+                self.leader.confirm_term().await?;
+                sleep(BETWEEN_TRIES).await;
+            }
+        }
+        Ok(Marked(answer))
     }
 
     /// Only a conflict waits for these records.

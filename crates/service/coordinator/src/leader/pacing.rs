@@ -18,7 +18,7 @@ const PAUSE: Duration = Duration::from_millis(200);
 const MOST_WAITING: u64 = 16;
 
 impl Leader {
-    /// Whether barriers have lately waited too long for the bucket.
+    /// Whether marks have lately taken too long.
     pub async fn is_bucket_strained(&self) -> bool {
         self.peek(|it| it.core.fleet(|fleet| fleet.scheduler.is_strained())).await == Ok(true)
     }

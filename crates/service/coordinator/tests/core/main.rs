@@ -26,6 +26,7 @@ mod shown;
 mod slicing;
 mod spans;
 mod spreading;
+mod trailing;
 mod trial;
 mod twins;
 mod undo;

@@ -34,6 +34,12 @@ pub struct Service {
     pub core: Core,
     pub cut: Fixture,
     pub store: Store,
+    /// The latest commit that it has.
+    applied: u64,
+    /// What the latest mark holds, and its commit. One is written whenever the core asks.
+    pub mark: (Store, u64),
+    /// While this is false, none is.
+    pub takes_marks: bool,
     pub shop: Workshop,
     pub now: Time,
     pub sessions: BTreeMap<SessionId, u8>,
@@ -75,6 +81,9 @@ impl Service {
             core: core_with(policy, &cut),
             cut,
             store: Store::default(),
+            applied: 0,
+            mark: Default::default(),
+            takes_marks: true,
             shop: Workshop::new(blobs.clone(), blobs, Identity::from_seed([99; 32])),
             now: 0,
             sessions: BTreeMap::new(),
@@ -98,6 +107,14 @@ impl Service {
         let keys = self.cut.shards.iter().filter(|_| self.have_keys).map(|it| Digest::of(it));
         let hello = Hello { chunks: chunks.collect(), keys: keys.collect(), ..Hello::default() };
         self.sessions.insert(self.core.join(address(worker), hello).unwrap(), worker);
+    }
+
+    /// The new one has the default policy, and finds these records. The workers come back at once.
+    pub fn elect_on(&mut self, store: Store) {
+        self.core = store.elect(self.now, &self.cut).unwrap();
+        (self.store, self.applied, self.mark.1) = (store, 0, 0);
+        self.tasks.clear();
+        std::mem::take(&mut self.sessions).into_values().for_each(|worker| self.join(worker));
     }
 
     pub async fn submit(&mut self, batch: u64) {
@@ -157,6 +174,13 @@ impl Service {
                 Action::Archive(_) | Action::Changed(_) | Action::LotEnded(..) => {}
             }
         }
+        let awaited = self.core.awaited();
+        if self.takes_marks && awaited <= self.applied {
+            if awaited != self.mark.1 {
+                self.mark = (self.store.clone(), awaited);
+            }
+            self.core.marked(awaited);
+        }
         for task in std::mem::take(&mut self.tasks) {
             if (self.holds)(&task) {
                 self.tasks.push_back(task);
@@ -169,7 +193,8 @@ impl Service {
 
     pub fn commit(&mut self, number: u64, writes: Vec<Write>) {
         self.store.apply(writes);
-        self.core.committed(number);
+        self.applied = number;
+        self.core.applied(number);
     }
 
     fn obey(&mut self, session: SessionId, order: Order, script: Script) {

@@ -42,7 +42,7 @@ async fn mended(
     let (marks, found) = (Marks::new(blobs.clone(), deployment), marks::list(blobs, 0).await?);
     let (mut records, _) =
         judge(stored, &head, &check, &marks, &found, worth, &SeenMarks::default()).await?;
-    fill_in(&mut records, &marks, &marks.ours(&found), head.last, stored, worth).await?;
+    fill_in(&mut records, &marks, &marks.ours(&found), stored, worth).await?;
     if let Write::Put(key, head) = head.put(Sum::of_all(&records, worth)) {
         records.insert(key, head);
     }

@@ -33,6 +33,8 @@ pub(super) struct Progress {
     pub(super) pace: Pace,
     /// The most for which somebody waits.
     awaited: u64,
+    /// The most for which challenges wait, or soon will.
+    urgent: u64,
     /// For each record that no mark holds as it is now, the change that put it.
     unmarked: BTreeMap<String, u64>,
     /// The latest mark that was written, and then seen to have no rival.
@@ -57,7 +59,7 @@ pub struct Unmarked {
 
 impl Progress {
     pub(super) fn new(confirmed: Mark) -> Self {
-        let (marked, awaited, unmarked, owned, failure, refusal) = <_>::default();
+        let (marked, awaited, urgent, unmarked, owned, failure, refusal) = <_>::default();
         let (tried, changed, pace) = (Instant::now(), Instant::now(), Pace::new());
         Self {
             changes: 1,
@@ -66,6 +68,7 @@ impl Progress {
             expected: 0,
             pace,
             awaited,
+            urgent,
             unmarked,
             confirmed,
             owned,
@@ -103,6 +106,23 @@ impl Progress {
         self.marked.max(self.expected) < self.awaited
     }
 
+    /// How long that mark must wait. `None` if another must end first.
+    pub(super) fn delay(&self) -> Option<Duration> {
+        if self.is_urgent() { self.pace.delay() } else { self.pace.spaced_delay() }
+    }
+
+    /// Whether it still has to begin. If so, it is about to.
+    pub(super) fn claim_mark(&mut self) -> bool {
+        if self.is_awaited() && !self.is_urgent() {
+            self.pace.space(self.changes - self.marked.max(self.expected));
+        }
+        self.is_awaited()
+    }
+
+    fn is_urgent(&self) -> bool {
+        self.marked.max(self.expected) < self.urgent
+    }
+
     pub(super) fn has_marked(&self) -> bool {
         self.marked > 0
     }
@@ -125,7 +145,8 @@ impl Sealed {
     /// The same, for a caller that has something else to do if the last mark has failed.
     #[crate::boxed]
     pub async fn await_mark_unless_failing(&self) -> Result<(), Error> {
-        self.await_mark_through(self.changes()).await
+        self.progress().failure.clone().map_or(Ok(()), Err)?;
+        self.await_mark().await
     }
 
     /// What a mark takes when the stores have nothing else to do, as far as this term has seen.
@@ -138,11 +159,16 @@ impl Sealed {
         self.progress().changes
     }
 
-    /// As [`Self::await_mark_unless_failing`], for the first so many [`Self::changes`] alone.
+    /// As [`Self::await_mark_unless_failing`], for the first so many [`Self::changes`] alone. Its
+    /// mark is never spaced, so the wait shows how the bucket is doing.
     #[crate::boxed]
     pub async fn await_mark_through(&self, changes: u64) -> Result<(), Error> {
         let now = Instant::now();
-        self.progress().failure.clone().map_or(Ok(()), Err)?;
+        {
+            let mut progress = self.progress();
+            progress.failure.clone().map_or(Ok(()), Err)?;
+            progress.urgent = progress.urgent.max(changes);
+        }
         self.await_changes(changes).await?;
         self.check_lease(now).await
     }

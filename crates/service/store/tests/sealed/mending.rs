@@ -114,7 +114,7 @@ async fn so_is_one_that_no_mark_holds_yet() {
 }
 
 #[tokio::test]
-async fn with_its_copy_damaged_too_an_entry_is_mended_or_else_dropped_if_nobody_relied_on_it() {
+async fn with_its_copy_damaged_too_an_entry_is_mended_or_else_stays_lost() {
     for are_marks_sound in [true, false] {
         let stores = Stores::new().await;
         stores.commit(vec![put("entry/0", "marked")]).await;
@@ -122,7 +122,7 @@ async fn with_its_copy_damaged_too_an_entry_is_mended_or_else_dropped_if_nobody_
         let keys = ["entry/0", "entry/1", "copy/entry/0", "copy/entry/1"];
         stores.raw.commit(keys.map(|key| put(key, "damaged")).into()).await.unwrap();
         stores.damage_marks(usize::from(!are_marks_sound)).await;
-        let expected: &[&[u8]] = if are_marks_sound { &[b"marked"] } else { &[b"", b""] };
+        let expected: &[&[u8]] = if are_marks_sound { &[b"marked", b""] } else { &[b"", b""] };
         assert_eq!(Vec::from_iter(stores.records().await.into_values()), expected);
     }
 }

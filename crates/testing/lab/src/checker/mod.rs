@@ -41,6 +41,8 @@ pub struct Record {
     pub max_attempts: Option<u32>,
     /// Those of the metadata store from the bucket, in order. None may lose anything.
     pub restores: Vec<Restore>,
+    /// The runs that were live, and ahead of the marks, when the metadata store was rebuilt.
+    pub cut_short: BTreeSet<Id>,
     /// For each run whose receipt came while a trial lacked its damaged witness, how many verdicts
     /// were stored before that. No call shows it, so only the simulator knows.
     pub unsolved: BTreeMap<Id, u64>,

@@ -88,7 +88,7 @@ pub fn check(view: &View, convicts: &BTreeSet<(Address, Id)>, report: &mut Repor
         // A run whose journal is damaged makes way for another, which `tries` does not count.
         let (damaged, sound): (Vec<_>, Vec<_>) = (0..all)
             .filter(|&at| !receipts[at].proved && !may_be_of_an_upload(view, receipts[at]))
-            .partition(|&at| view.damaged_journal(receipts[at].run, u64::MAX));
+            .partition(|&at| view.was_replaced(receipts[at].run, u64::MAX));
         let expected = job.tries as usize + damaged.len() + early;
         // So does one that a worker spoils while the trial of its other lie waits for a key. That
         // worker is then barred, so it excuses no second run.
@@ -162,7 +162,7 @@ fn forfeits_once_convicted(view: &View, feed: &[NumberedReceipt], report: &mut R
                 };
                 // A run whose journal was damaged ends with no new try, and so does an upload's.
                 let is_given_up = |it: &&&Receipt| {
-                    !it.proved && view.damaged_journal(it.run, line.end)
+                    !it.proved && view.was_replaced(it.run, line.end)
                         || may_be_of_an_upload(view, it)
                 };
                 let paid = paid.len() - paid.iter().filter(is_given_up).count();

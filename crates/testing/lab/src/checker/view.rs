@@ -188,6 +188,11 @@ impl<'a> View<'a> {
         done.flat_map(|damage| &damage.places).any(|place| place.is_named_in(words))
     }
 
+    /// Whether the run may have made way for another by `time`, with no new try.
+    pub fn was_replaced(&self, run: Id, time: u64) -> bool {
+        self.damaged_journal(run, time) || self.record.cut_short.contains(&run)
+    }
+
     /// Whether the run's journal had been damaged by `time`.
     pub fn damaged_journal(&self, run: Id, time: u64) -> bool {
         let folders = [format!("entry/{run}/"), format!("_journals/{run}/")];

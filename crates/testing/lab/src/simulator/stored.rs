@@ -11,7 +11,7 @@ use object_store::memory::InMemory;
 use shardproof_accountable::{Head, Pin};
 use shardproof_circuit::Digest;
 use shardproof_coordinator::records::{
-    DoubtRecord, EntryRecord, FeedHead, JobRecord, RunRecord, decode, key,
+    DoubtRecord, EntryRecord, FeedHead, JobRecord, Marking, RunRecord, decode, key,
 };
 use shardproof_coordinator::sources;
 use shardproof_coordinator::{Workshop, evidence, keys};
@@ -29,6 +29,10 @@ use super::cells::Cell;
 pub struct Journal {
     schedule: Schedule,
     pub is_on_record: bool,
+    /// Whether its challenges may be ahead of the marks.
+    is_trailing: bool,
+    /// Whether a restore has come since, so that it must ask nothing more.
+    is_cut_short: bool,
     /// For each barrier, how many attempts have recorded answers to it.
     passes: BTreeMap<usize, usize>,
     /// For each barrier, the different challenges that it was asked with.
@@ -97,10 +101,18 @@ impl World {
             (&mut self.cells[cell], before.is_none());
         match key.split('/').collect::<Vec<_>>()[..] {
             ["run", id] => {
-                let RunRecord { outline: Outline { schedule, .. }, proved, .. } = decode(value)?;
+                let RunRecord { outline: Outline { schedule, .. }, proved, marking, .. } =
+                    decode(value)?;
+                let (is_trailing, has_lag) =
+                    (marking != Marking::InStep, self.policy.rules.mark_lag > 0);
+                ensure!(is_trailing == has_lag || proved.is_some(), "{key} ignores the mark lag");
                 let journal = written.journals.entry(id.parse()?).or_default();
                 let is_early = !journal.is_on_record && proved == Some(false);
                 (journal.schedule, journal.is_on_record) = (schedule, true);
+                journal.is_trailing = is_trailing;
+                if marking == Marking::Rebuilt {
+                    self.cells[cell].feeds.record.cut_short.insert(id.parse()?);
+                }
                 let early = self.cells[cell].feeds.record.early_runs.get_or_insert_default();
                 early.extend(is_early.then_some(id.parse::<Id>()?));
             }
@@ -154,7 +166,7 @@ impl World {
 
     /// A restore has dropped the commits that no mark held, and their numbers are free again.
     pub(super) fn forget_what_was_never_marked(&mut self, cell: usize) -> Result<()> {
-        let Cell { written, metadata, .. } = &mut self.cells[cell];
+        let Cell { written, metadata, feeds, .. } = &mut self.cells[cell];
         let Written { intact, receipts, verdicts, convicts, journals } = written;
         intact.clear();
         for (key, value) in &metadata.records {
@@ -167,7 +179,13 @@ impl World {
             for (key, entry) in (0..).map_while(|n| intact.get_key_value(&key::entry(run, n))) {
                 journal.add(key, decode::<EntryRecord>(entry)?.head)?;
             }
-            for (&barrier, asked) in journal.asked.range(1..).filter(|_| journal.is_on_record) {
+            journal.is_cut_short = journal.is_trailing;
+            let record =
+                intact.get(&key::run(run)).map(|it| decode::<RunRecord>(it)).transpose()?;
+            let is_live = record.is_some_and(|it| it.proved.is_none());
+            feeds.record.cut_short.extend((is_live && journal.is_cut_short).then_some(run));
+            let goes_on = journal.is_on_record && !journal.is_cut_short;
+            for (&barrier, asked) in journal.asked.range(1..).filter(|_| goes_on) {
                 let left = journal.passes.get(&(barrier - 1)).copied().unwrap_or(0);
                 ensure!(asked.len() <= left, "{run} has lost the cause of challenge {barrier}");
             }
@@ -181,11 +199,12 @@ impl World {
     }
 
     /// A request is leaving a coordinator, which may have been deposed. Each challenge needs
-    /// durable answers of its own to the barrier before.
+    /// committed answers of its own to the barrier before.
     pub(super) fn check_request(&mut self, cell: usize, request: &Request) -> Result<()> {
         let run = request.job.run;
-        let Journal { schedule, passes, asked, .. } =
+        let Journal { schedule, passes, asked, is_cut_short, .. } =
             self.cells[cell].written.journals.entry(run).or_default();
+        ensure!(!*is_cut_short, "{run} goes on, though a restore may have lost its last barriers");
         let barrier =
             (schedule.barrier_of(request.scheme, request.place.log_lanes(), &request.query))
                 .with_context(|| {

@@ -11,5 +11,6 @@ mod overlap;
 mod overload;
 mod payslips;
 mod rig;
+mod trailing;
 mod verdict_pages;
 mod weight;

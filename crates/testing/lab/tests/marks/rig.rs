@@ -56,6 +56,7 @@ pub async fn published(leader: &Leader, batch: u64) {
 pub struct Site {
     pub bucket: Bucket,
     pub metadata: Arc<dyn Metadata>,
+    pub policy: Policy,
     cut: Arc<Fixture>,
     _dir: TempDir,
 }
@@ -68,7 +69,13 @@ impl Site {
     pub async fn proving(cut: Fixture) -> Self {
         let dir = TempDir::new().unwrap();
         let (metadata, _) = StoreConfig::embedded(dir.path()).open().await.unwrap();
-        Self { bucket: Bucket::default(), metadata, cut: cut.into(), _dir: dir }
+        Self {
+            bucket: Bucket::default(),
+            metadata,
+            policy: Policy::default(),
+            cut: cut.into(),
+            _dir: dir,
+        }
     }
 
     /// A term with no coordinator.
@@ -95,7 +102,7 @@ impl Site {
             eventually(async || node.leader().is_ok()).await;
             test(node.leader().unwrap()).await;
         };
-        node.run("", Policy::default(), term).await;
+        node.run("", self.policy.clone(), term).await;
     }
 
     /// Returns all that the worker is told.
