@@ -46,6 +46,7 @@ struct Rig {
     fuse: PathBuf,
     lane: u64,
     gates: u64,
+    chunks: u64,
     /// Whether a crash has left replies in the blob store.
     has_stored_replies: Cell<bool>,
     dir: Scratch,
@@ -61,14 +62,15 @@ fn in_each_lane(test: impl AsyncFn(u64) + Sync) {
 
 impl Rig {
     async fn start(lane: u64, scheme: Scheme, gates: u64, lie: Option<&str>) -> Self {
-        Self::with(&[], lane, scheme, gates, lie).await
+        let chunks = if lie == Some("lie:table") { CHUNKS_FOR_A_BLOB } else { CHUNKS };
+        Self::with(&[], lane, scheme, (gates, chunks), lie).await
     }
 
     async fn with(
         options: &[&str],
         lane: u64,
         scheme: Scheme,
-        gates: u64,
+        (gates, chunks): (u64, u64),
         lie: Option<&str>,
     ) -> Self {
         let (binary, dir) = (Path::new(env!("CARGO_BIN_EXE_shardproof")), Scratch::new());
@@ -92,11 +94,19 @@ impl Rig {
             (Generator::new(Kind::Random, gates, 1).unwrap(), dir.path().join("circuit"));
         generator.write_circuit(&circuit).unwrap();
         let config = cluster.tenant("tenant").unwrap();
-        let chunks = if lie == Some("lie:table") { CHUNKS_FOR_A_BLOB } else { CHUNKS };
         let tenant = Tenant::register("tenant", config, generator, &circuit, Some(gates / chunks))
             .await
             .unwrap();
-        Self { cluster, tenant, fuse, lane, gates, has_stored_replies: Cell::new(false), dir }
+        Self {
+            cluster,
+            tenant,
+            fuse,
+            lane,
+            gates,
+            chunks,
+            has_stored_replies: Cell::new(false),
+            dir,
+        }
     }
 
     /// The sides of the writes whose keys start with `aim` are numbered from 0. This proves a batch
@@ -230,7 +240,8 @@ fn no_crash_shows_a_second_challenge_or_redoes_a_chunk() {
 #[test]
 fn nor_does_one_while_each_challenge_waits_for_its_mark() {
     in_each_lane(async |lane| {
-        crash_at_every_write(Rig::with(NO_LAG, lane, Scheme::Pst, GATES, None).await).await
+        let rig = Rig::with(NO_LAG, lane, Scheme::Pst, (GATES, CHUNKS_FOR_A_BLOB), None).await;
+        crash_at_every_write(rig).await
     });
 }
 
@@ -238,6 +249,15 @@ fn nor_does_one_while_each_challenge_waits_for_its_mark() {
 fn nor_does_one_while_small_slices_share_blobs() {
     in_each_lane(async |lane| {
         crash_at_every_write(Rig::start(lane, Scheme::Pst, GATES, None).await).await
+    });
+}
+
+/// Their tables die with the leader, and the next has them from the workers' caches.
+#[test]
+fn nor_does_one_that_loses_the_bodies_of_replies() {
+    in_each_lane(async |lane| {
+        let rig = Rig::with(&[], lane, Scheme::Powers, (GATES, CHUNKS_FOR_A_BLOB), None).await;
+        crash_at_every_write(rig).await
     });
 }
 
@@ -275,7 +295,7 @@ async fn crash_at_every_write(rig: Rig) {
     }
     assert_eq!(rig.challenges_shown(), (0..jobs).map(|batch| (batch, 1)).collect());
 
-    assert_eq!(rig.computed_once_each(), jobs * barriers * CHUNKS);
+    assert_eq!(rig.computed_once_each(), jobs * barriers * rig.chunks);
     assert_eq!(rig.cluster.operator().unwrap().verdicts(0).await.unwrap(), []);
 
     let (_, tally) = rig.receipts(jobs).await;

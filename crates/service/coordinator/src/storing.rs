@@ -1,7 +1,7 @@
 //! Saving and loading what records keep in the blob store: large values, journals and proofs.
 #![allow(async_fn_in_trait, reason = "each trait has one implementation, which callers name")]
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::future::try_join_all;
@@ -12,14 +12,18 @@ use shardproof_protocol::Id;
 use shardproof_prover::CutKey;
 use shardproof_store::{Blobs, Error};
 use shardproof_verifier::{Fr, VerifiedProof};
+use tokio::time::{sleep, timeout};
 
 use crate::{
-    Workshop, keys,
+    Leader, Workshop, keys,
     proofs::Proved,
     records::{EntryRecord, Journal, Statement, Stored, copy_of, decode},
     setback::Setback,
     spec::RunSpec,
 };
+
+/// The longest that a leader who makes way waits for its bodies to be stored.
+const HANDING_OVER: Duration = Duration::from_secs(1);
 
 /// The I/O of a [`Stored`].
 pub trait StoredValue: Sized {
@@ -85,6 +89,9 @@ pub trait StoredJournal: Sized {
     /// With the bodies that are not lost.
     async fn load(&self, blobs: &Blobs) -> Result<accountable::Journal, Error>;
 
+    /// The keys of the bodies that the blob store lacks, and need never have had.
+    async fn unstored_bodies(&self, blobs: &Blobs) -> Result<BTreeSet<String>, Error>;
+
     /// The bodies of the records after a lost one, and those in the bucket that no record before it names.
     async fn replies_beyond_the_loss(
         &self,
@@ -97,9 +104,21 @@ impl StoredJournal for Journal {
     async fn load(&self, blobs: &Blobs) -> Result<accountable::Journal, Error> {
         let entries: Vec<_> = self.readable().collect();
         let whole = entries.iter().enumerate().filter(|(_, entry)| entry.head != Head::Piece);
-        let records: Vec<_> =
-            whole.map(|(at, entry)| load_entry(entry, &entries[..at], blobs)).collect();
-        Ok(try_join_all(records).await?.into_iter().collect())
+        let unstored = &self.unstored_bodies(blobs).await?;
+        let loads = whole.map(|(at, entry)| load_entry(entry, &entries[..at], unstored, blobs));
+        let records = try_join_all(Vec::from_iter(loads)).await?;
+        let mut journal = accountable::Journal::from_iter(records);
+        let asked = self.entries.iter().flatten().filter_map(|it| it.next_query.clone());
+        asked.for_each(|query| journal.add_query(query));
+        Ok(journal)
+    }
+
+    async fn unstored_bodies(&self, blobs: &Blobs) -> Result<BTreeSet<String>, Error> {
+        let optional = BTreeSet::from_iter(self.optional_bodies());
+        let Some((folder, _)) = optional.first().and_then(|key| key.rsplit_once('/')) else {
+            return Ok(optional);
+        };
+        Ok(&optional - &blobs.list(folder).await?.into_iter().collect())
     }
 
     async fn replies_beyond_the_loss(
@@ -127,9 +146,13 @@ impl StoredJournal for Journal {
 async fn load_entry(
     entry: &EntryRecord,
     before: &[&EntryRecord],
+    unstored: &BTreeSet<String>,
     blobs: &Blobs,
 ) -> Result<Record, Error> {
-    let body = load_body(&entry.body, blobs).await?;
+    let body = match &entry.body {
+        Stored::Blob { key, .. } if unstored.contains(key) => None,
+        body => load_body(body, blobs).await?,
+    };
     Ok(Record { head: entry.head.clone(), body: body.or_else(|| entry.signatures(before)) })
 }
 
@@ -139,6 +162,22 @@ async fn load_body(body: &Stored, blobs: &Blobs) -> Result<Option<Body>, Error> 
         Err(Error::Unreadable(_)) => Ok(None),
         body => Ok(body?.flatten()),
     }
+}
+
+/// Comes before a planned end of the term, so that the next leader need ask for no reply again.
+/// That only saves time, so a slow bucket is not waited for.
+pub(crate) async fn store_bodies(leader: &Leader) {
+    let store = async {
+        let tasks = leader.peek(|it| it.core.proving(|it| it.store_all_bodies())).await.ok()?;
+        let are_done = |tasks: Vec<u64>| {
+            leader.peek(move |it| it.core.proving(|proving| proving.are_done(&tasks)))
+        };
+        while !are_done(tasks.clone()).await.ok()? {
+            sleep(HANDING_OVER / 100).await;
+        }
+        Some(())
+    };
+    let _ = timeout(HANDING_OVER, store).await;
 }
 
 pub(crate) async fn save_proof(

@@ -150,11 +150,14 @@ impl Run {
         } else if is_plausible {
             // A lost answer that comes back is still its first signer's, to be paid or blamed for.
             let first = lost.filter(|_| !is_convicts && earlier.is_none());
-            let kept = first.and_then(|it| it.reply(reply.answer())).unwrap_or(reply.clone());
+            let (kept, late) = match first.and_then(|it| it.reply(reply.answer())) {
+                Some(first) => (first, self.journal.late(barrier, chunk).to_vec()),
+                None => (reply.clone(), rivals.late),
+            };
             if open.is_repeat || kept.worker() != reply.worker() {
                 self.repeats(barrier, chunk, reply);
             }
-            self.fill(chunk, Answered { reply: Some(kept), computed: None, late: rivals.late });
+            self.fill(chunk, Answered { reply: Some(kept), computed: None, late });
         } else if earlier.as_ref().is_some_and(|first| self.on_trial.contains(&first.worker())) {
             // One false reply convicts, and the signer of the first answer is being judged already.
             self.give_up(chunk);
@@ -237,7 +240,14 @@ impl Run {
             let state = known.map_or(State::Wanted, State::Answered);
             Seat::new(&self.assignment, &combiner, &query, chunk, state)
         };
-        let seats = (0..).zip(known).map(seat).collect();
+        let seats: Vec<Seat> = (0..).zip(known).map(seat).collect();
+        // Whoever signed a lost reply still has it, if it is there.
+        for (chunk, (seat, signer)) in (0..).zip(seats.iter().zip(&mut self.signers)) {
+            if let (Some((_, request)), None) = (&seat.request, seat.answered()) {
+                let lost = self.journal.lost_replies(chunk, *request).next();
+                *signer = lost.map(|it| it.worker).or(*signer);
+            }
+        }
         self.barrier = Some(Barrier { combiner, seats, is_repeat, is_spoiled: false });
         self.has_news = true;
         self.close_if_answered();

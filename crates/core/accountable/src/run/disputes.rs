@@ -12,7 +12,7 @@ use alloc::{
 use shardproof_circuit::Digest;
 use shardproof_prover::Query;
 
-use super::{Assignment, Computation, Journal};
+use super::{Assignment, Computation, Journal, journal::recorded};
 use crate::{Address, Request, Testimony};
 
 /// All the answers that the journal has to one request. They are not all the same.
@@ -93,7 +93,8 @@ impl Journal {
         let disputed = all.into_iter().filter(|(_, all)| all.differ_without(&BTreeSet::new()));
         let dispute = |((barrier, chunk, digest), answers): ((usize, _, _), _)| {
             let queries = attempts.iter().filter_map(|(_, queries)| queries.get(barrier));
-            let mut requests = queries.map(|query| assignment.request(chunk, query));
+            let queries = queries.cloned().chain(recorded(&self.asked, barrier));
+            let mut requests = queries.map(|query| assignment.request(chunk, &query));
             Some(Dispute { request: requests.find(|it| it.digest() == digest)?, answers })
         };
         disputed.filter_map(dispute).collect()

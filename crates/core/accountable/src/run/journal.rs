@@ -1,14 +1,19 @@
 //! A run's journal: records that are only ever appended.
 //!
-//! Each record has a small head and a large body, and both must be durable before the run goes on.
-//! If a body is lost later, the run asks the workers again, and holds them to the digests in the
-//! head. The signatures are kept apart from the body, so its liars can still be convicted.
+//! Each record has a small head and a large body. The head and the body's signatures must be durable
+//! before the run goes on. If a body is lost, or was never stored, the run asks the workers again, and
+//! holds them to the digests in the head. The signatures still convict its liars.
 
-use alloc::{collections::BTreeSet, sync::Arc, vec::Vec};
+use alloc::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    vec::Vec,
+};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use shardproof_circuit::Digest;
+use shardproof_prover::Query;
 
 use crate::{Address, Reply, Testimony};
 
@@ -26,7 +31,13 @@ impl Record {
     pub fn signatures(&self) -> Option<Body> {
         let Some(Body::Replies(entry)) = &self.body else { return None };
         let brief = |it: &Answered| it.reply.as_ref().map(|reply| Testimony::from(reply).brief());
-        Some(Body::Signatures(Arc::new(entry.iter().map(brief).collect())))
+        let signatures = Arc::new(entry.iter().map(brief).collect());
+        let late = (0..).zip(entry.iter()).filter(|(_, it)| !it.late.is_empty());
+        let late = Late::from_iter(late.map(|(chunk, it)| (chunk, it.late.clone())));
+        Some(match late.is_empty() {
+            true => Body::Signatures(signatures),
+            false => Body::Hedged(signatures, late),
+        })
     }
 }
 
@@ -72,7 +83,12 @@ pub enum Body {
     Findings(Arc<Findings>),
     /// In place of [`Self::Replies`] that were lost.
     Signatures(Arc<Signatures>),
+    /// The same, where some workers were late.
+    Hedged(Arc<Signatures>, Late),
 }
+
+/// By chunk, the workers who were asked first, and were late.
+pub type Late = BTreeMap<u32, Vec<Address>>;
 
 /// What was signed at one barrier, by chunk.
 pub type Signatures = Vec<Option<Testimony>>;
@@ -180,7 +196,11 @@ pub struct Journal {
     pub(crate) failed: Vec<FailedAttempt>,
     /// What is left of the replies that were lost, in any attempt, or whose barrier never passed. Each has its barrier.
     pub(crate) lost: Vec<(usize, Arc<Signatures>)>,
-    /// The same of the answers that were given again, each after so many failed attempts.
+    /// By barrier, those who were late with the latest of these.
+    pub(crate) late: BTreeMap<usize, Late>,
+    /// Queries of any attempt, encoded, each with its barrier. Those after lost replies are known only so.
+    pub(crate) asked: Vec<(usize, Bytes)>,
+    /// What is left of the answers that were given again, each after so many failed attempts.
     pub(crate) repeats: Vec<(usize, (usize, Arc<Signatures>))>,
 }
 
@@ -207,10 +227,14 @@ impl Journal {
     pub fn push(&mut self, Record { head, body }: Record) {
         match head {
             Head::Passed { barrier, answers } => {
-                if let Some(Body::Signatures(signatures)) = &body {
-                    self.lost.push((barrier, signatures.clone()));
-                }
-                let entry = if let Some(Body::Replies(entry)) = body { Some(entry) } else { None };
+                let (entry, signatures, late) = match body {
+                    Some(Body::Replies(entry)) => (Some(entry), None, Late::new()),
+                    Some(Body::Signatures(signatures)) => (None, Some(signatures), Late::new()),
+                    Some(Body::Hedged(signatures, late)) => (None, Some(signatures), late),
+                    Some(Body::Findings(_)) | None => Default::default(),
+                };
+                self.lost.extend(signatures.map(|it| (barrier, it)));
+                self.late.insert(barrier, late);
                 match self.passed.get_mut(barrier) {
                     Some(again) => *again = (answers, entry),
                     None => self.passed.push((answers, entry)),
@@ -233,6 +257,16 @@ impl Journal {
             }
             Head::Piece => {}
         }
+    }
+
+    /// Adds what [`Next::query`](super::Next::query) gave.
+    pub fn add_query(&mut self, asked: (usize, Bytes)) {
+        self.asked.push(asked);
+    }
+
+    /// Those who were late with this chunk's lost reply.
+    pub(crate) fn late(&self, barrier: usize, chunk: u32) -> &[Address] {
+        self.late.get(&barrier).and_then(|late| late.get(&chunk)).map_or(&[], Vec::as_slice)
     }
 
     /// The number of the latest attempt, from 1.
@@ -322,6 +356,14 @@ impl Journal {
         });
         kept.unwrap_or_default()
     }
+}
+
+/// Those of these queries that were asked at this barrier.
+pub(super) fn recorded(asked: &[(usize, Bytes)], barrier: usize) -> impl Iterator<Item = Query> {
+    asked
+        .iter()
+        .filter(move |(at, _)| *at == barrier)
+        .filter_map(|it| Query::from_bytes(&it.1).ok())
 }
 
 impl FromIterator<Record> for Journal {

@@ -24,6 +24,7 @@ use alloc::{
     vec::Vec,
 };
 
+use bytes::Bytes;
 use shardproof_prover::{Combiner, Inputs, Refusal};
 use shardproof_verifier::VerifiedProof;
 
@@ -36,7 +37,9 @@ pub use self::{
     disputes::Dispute,
     durable::{Commits, Durable},
     inquiries::{Inquiries, Inquiry},
-    journal::{Answered, Body, Entry, Finding, Findings, Head, Journal, Pin, Record, Signatures},
+    journal::{
+        Answered, Body, Entry, Finding, Findings, Head, Journal, Late, Pin, Record, Signatures,
+    },
     worklog::{Line, Part},
 };
 use self::{
@@ -107,6 +110,12 @@ impl Next {
     /// Whether it shows the workers a challenge that follows from the latest answers.
     pub fn is_challenge(&self) -> bool {
         matches!(self.0, Onward::Ask(_))
+    }
+
+    /// That challenge's barrier, and its query, encoded.
+    pub fn query(&self) -> Option<(usize, Bytes)> {
+        let Onward::Ask(combiner) = &self.0 else { return None };
+        Some((combiner.barrier(), combiner.query().to_bytes().into()))
     }
 }
 

@@ -87,7 +87,7 @@ fn attack(seed: u64, bench: fn(usize, u64, &[u8]) -> (Fixture, Bench)) {
     // Each line is of one request, so none may be missing if the counts agree.
     // A reply of which only the signature is left was accepted too.
     let signed = bench.records.iter().filter_map(|it| match it.signatures().or(it.body.clone()) {
-        Some(Body::Signatures(all)) => Some(all.to_vec()),
+        Some(Body::Signatures(all) | Body::Hedged(all, _)) => Some(all.to_vec()),
         _ => None,
     });
     let accepted =

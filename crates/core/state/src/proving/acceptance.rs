@@ -1,9 +1,8 @@
 //! Answers that their workers may be told are accepted.
 //!
 //! A receipt is drawn from the journal by whoever leads then. So an answer may be called accepted
-//! only once every later leader will find it: this leader has stored its record's body, and *after
-//! that* the metadata store has confirmed the term. A deposed leader's body may arrive after its
-//! successor has looked for it, and asked other workers.
+//! only once every later leader will find its signature: its record is committed, and the metadata
+//! store has confirmed the term since. Whoever gives that answer again, the line is its first signer's.
 
 use std::sync::Arc;
 
@@ -18,7 +17,7 @@ use crate::time::{SECOND, Time};
 /// They are taken every second, unless the coordinator has no gateway.
 const KEPT_FOR: Time = 60 * SECOND;
 
-/// One barrier's answers, in a record whose body this leader has stored, or a run's lots.
+/// One barrier's answers, in a record, or a run's lots.
 pub struct Acceptance {
     /// The run.
     pub job: JobName,
@@ -107,7 +106,7 @@ impl Proving {
         }
     }
 
-    /// To be called once the record's body is stored, and no sooner than the record is committed.
+    /// To be called no sooner than the record is committed.
     pub(super) fn accept(&mut self, acceptance: Option<Acceptance>) {
         let now = self.now;
         while self.acceptances.pop_front_if(|(at, _)| *at + KEPT_FOR < now).is_some() {}

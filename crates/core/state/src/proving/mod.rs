@@ -5,6 +5,7 @@
 
 mod acceptance;
 mod audits;
+mod bodies;
 mod damaged_keys;
 mod doubts;
 mod early;
@@ -79,7 +80,8 @@ pub struct Rules {
     /// An unproved run that should take one core less than this is replayed at once. On a busy machine,
     /// waiting for idle cores would make it take about a hundred times as long.
     pub quick_replay: Time,
-    /// How far challenges may be ahead of the bucket's marks. With zero, each waits for its own.
+    /// How far challenges may be ahead of the bucket's marks. With zero, each waits for its own,
+    /// and for the bodies of its replies.
     pub mark_lag: Time,
     /// For the lab.
     pub instruments: Option<Arc<dyn Instruments>>,
@@ -413,6 +415,7 @@ impl Proving {
 
     /// To be called several times a second.
     pub fn tick(&mut self) {
+        self.store_old_bodies();
         self.start_audit();
         self.start_turn();
         self.review_followers();

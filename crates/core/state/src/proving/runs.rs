@@ -14,6 +14,7 @@ use shardproof_writes::Write;
 
 use super::{
     Acceptance, Event, Move, Proving,
+    bodies::{Bodies, Care},
     places::Places,
     rolls::Roll,
     tasks::{Compute, Load, Task, Work},
@@ -21,7 +22,7 @@ use super::{
 use crate::{
     panics::Handling,
     proofs::Proved,
-    records::{Cause, Effort, EntryRecord, Journal, RunRecord, Stored, encode, key, put},
+    records::{Cause, Effort, EntryRecord, Journal, Marking, RunRecord, Stored, encode, key, put},
     spec::RunSpec,
     time::Time,
 };
@@ -54,9 +55,8 @@ pub struct Live {
     pub slice_bytes: Vec<u64>,
     /// Whether workers may have answered its open barrier for an earlier leader.
     is_resumed: bool,
-    /// Bodies of its records that are on their way to the blob store.
-    pub unsaved: usize,
-    /// The records that wait for those, and the move that waits for the records.
+    pub bodies: Bodies,
+    /// The records that wait for their bodies, and the move that waits for the records.
     held: Option<(Vec<Saved>, Next)>,
     /// What waits for those bodies alone, since their records are committed.
     unaccepted: Vec<Acceptance>,
@@ -119,6 +119,10 @@ impl Proving {
     /// Returns what must be committed with the job's own record. A proof's last entry is among it.
     pub fn end(&mut self, id: Id) -> Vec<Write> {
         let last = self.runs.get_mut(&id).and_then(|live| live.last.take());
+        if self.journals.get(&id).is_some_and(|it| !it.record.is_proved()) {
+            // Its audit reads them.
+            self.take_care(id, Care::Stored);
+        }
         self.remember_journal(id);
         self.remember_signers(id);
         let live = self.runs.get(&id).filter(|live| !live.is_over && self.is_live(id));
@@ -142,7 +146,7 @@ impl Proving {
     pub(super) fn commit_unfinished(&mut self, id: Id, records: Vec<Record>) {
         for record in records {
             let body = Stored::Inline(encode(&record.body).into());
-            self.commit_entry(id, EntryRecord { head: record.head, body, signatures: None });
+            self.commit_entry(id, EntryRecord::new(record.head, body));
         }
     }
 
@@ -255,7 +259,8 @@ impl Proving {
 
     /// A proof is published only once its journal is whole, since the receipt is drawn from that.
     pub(super) fn publish_if_saved(&mut self, id: Id) {
-        let Some(live) = self.runs.get_mut(&id).filter(|live| live.unsaved == 0 && !live.is_over)
+        let Some(live) =
+            self.runs.get_mut(&id).filter(|live| !live.bodies.are_awaited() && !live.is_over)
         else {
             return;
         };
@@ -280,7 +285,7 @@ impl Proving {
             roll: None,
             workload,
             is_resumed: false,
-            unsaved: 0,
+            bodies: Bodies::default(),
             held: None,
             unaccepted: Vec::new(),
             parked: None,
@@ -318,12 +323,21 @@ impl Proving {
         if has_just_failed {
             self.close_roll(id);
         }
-        while let Some(Live { run, places, is_over, .. }) = self.runs.get_mut(&id)
+        while let Some(Live { run, .. }) = self.runs.get_mut(&id)
             && let Some(output) = run.next_output()
         {
             if matches!(output, Output::Failed(_)) && self.journals.contains_key(&id) {
                 self.audits.explained.insert(id);
             }
+            let is_in_doubt = match &output {
+                Output::Compute(it) | Output::ComputeLater(it) => it.may_convict(),
+                Output::Save(_, next) => !next.is_challenge() || run.journal().attempt() > 1,
+                Output::Proved(..) | Output::Failed(_) => false,
+            };
+            if is_in_doubt {
+                self.take_care(id, Care::Awaited);
+            }
+            let Live { run, places, is_over, .. } = &self.runs[&id];
             match output {
                 Output::Compute(it) => {
                     let task = self.computing(id, it);
@@ -342,7 +356,8 @@ impl Proving {
                         let chunks = run.journal().left_in_doubt(&self.convicts);
                         self.make_spares(id, chunks);
                     }
-                    let saved = records.into_iter().map(|it| self.save(id, &it)).collect();
+                    let mut saved = Vec::from_iter(records.iter().map(|it| self.save(id, it)));
+                    self.add_query(id, &mut saved, &next);
                     self.runs.entry(id).and_modify(|live| live.held = Some((saved, next)));
                     self.commit_if_saved(id);
                 }
@@ -375,7 +390,7 @@ impl Proving {
     /// other waits for its body. If the run ends first, it is dropped, and nobody has seen it.
     fn commit_if_saved(&mut self, id: Id) {
         let Some(live) = self.runs.get_mut(&id).filter(|live| !live.is_over) else { return };
-        let is_saved = live.unsaved == 0;
+        let is_saved = !live.bodies.are_awaited();
         let held = live.held.take_if(|(all, _)| is_saved || all.iter().all(Saved::stands_alone));
         let Some((mut saved, next)) = held else { return };
         if !is_saved {
@@ -386,9 +401,9 @@ impl Proving {
         self.once_durable(id, Move::Proceed(next));
     }
 
-    /// The records before this move are durable. It also waits until their bodies are stored.
+    /// The records before this move are durable. It may also have to wait for their bodies.
     pub(super) fn proceed_if_saved(&mut self, id: Id, next: Durable<Next>) {
-        match self.runs.get_mut(&id).filter(|live| live.unsaved > 0) {
+        match self.runs.get_mut(&id).filter(|live| live.bodies.are_awaited()) {
             Some(live) => live.parked = Some(next),
             None => drop(self.with_run(id, |run| run.proceed(next))),
         }
@@ -396,8 +411,10 @@ impl Proving {
 
     /// The body of one of the run's records is in the blob store.
     pub(super) fn body_saved(&mut self, id: Id) {
-        self.runs.entry(id).and_modify(|live| live.unsaved -= 1);
-        let Some(live) = self.runs.get_mut(&id).filter(|live| live.unsaved == 0) else { return };
+        self.runs.entry(id).and_modify(|live| live.bodies.arrived());
+        let Some(live) = self.runs.get_mut(&id).filter(|live| !live.bodies.are_awaited()) else {
+            return;
+        };
         let (unaccepted, parked) = (take(&mut live.unaccepted), live.parked.take());
         unaccepted.into_iter().for_each(|acceptance| self.accept(Some(acceptance)));
         self.commit_if_saved(id);
@@ -431,16 +448,37 @@ impl Proving {
         entries.push(Some(entry));
     }
 
-    /// A large body goes to the blob store. Its signatures are then kept apart, in case it is lost.
+    /// A large body is a blob. Its signatures are then kept apart, in case it is missing.
     fn save(&mut self, id: Id, record: &Record) -> Saved {
         let (body, blob) = Stored::name_body(id, record);
+        self.keep_body(id, blob);
         let live = self.runs.get_mut(&id).expect("it has just spoken");
         live.roll.iter_mut().for_each(|roll| roll.waits_since = self.now);
         let acceptance = Acceptance::of(&live.workload.job, &self.journals[&id].record, record);
-        (live.is_resumed, live.unsaved) = (false, live.unsaved + usize::from(blob.is_some()));
-        blob.into_iter().for_each(|(key, bytes)| self.spawn(id, Work::Put(key, bytes)));
-        let mut entry = EntryRecord { head: record.head.clone(), body, signatures: None };
+        // If it was on record, its replies came from the workers' caches, and the next may do so too.
+        live.is_resumed = live.is_resumed
+            && match record.head {
+                Head::Passed { barrier, .. } => {
+                    barrier < self.journals[&id].heads().barriers_passed()
+                }
+                Head::Rewound { .. } => false,
+                Head::Piece | Head::Unfinished { .. } | Head::Repeated { .. } => true,
+            };
+        let mut entry = EntryRecord::new(record.head.clone(), body);
         Saved { pieces: entry.add_signatures(record), entry, acceptance }
+    }
+
+    /// Once a body may be missing, no later query follows from the journal alone.
+    fn add_query(&self, id: Id, saved: &mut [Saved], next: &Next) {
+        let Journal { record, entries } = &self.journals[&id];
+        let is_blob = |it: &EntryRecord| matches!(it.body, Stored::Blob { .. });
+        let passed = saved.iter_mut().rfind(|it| matches!(it.entry.head, Head::Passed { .. }));
+        if let Some(Saved { entry, .. }) = passed
+            && record.marking != Marking::InStep
+            && (is_blob(entry) || entries.iter().flatten().any(is_blob))
+        {
+            entry.next_query = next.query();
+        }
     }
 
     fn report_progress(&mut self, id: Id) {

@@ -138,7 +138,8 @@ impl RunRecord {
     }
 }
 
-/// One [`Record`] of a run's journal. No challenge follows it until its body is stored too.
+/// One [`Record`] of a run's journal. A body that is a blob may never be stored,
+/// unless the run is [in step](Marking::InStep).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EntryRecord {
     /// What fixes the next challenge.
@@ -148,6 +149,10 @@ pub struct EntryRecord {
     /// If the body is a blob of replies. Earlier versions wrote none.
     #[serde(deserialize_with = "none_at_the_end")]
     pub signatures: Option<Signatures>,
+    /// The challenge that follows it, with its barrier, if that follows from a body which may be
+    /// missing. An audit needs it to replay the answers.
+    #[serde(deserialize_with = "none_at_the_end")]
+    pub next_query: Option<(usize, Bytes)>,
 }
 
 /// A body with only the signatures of the replies. It stays in the metadata store however large it
@@ -160,6 +165,11 @@ pub struct Signatures {
 }
 
 impl EntryRecord {
+    /// With no signatures apart from its body.
+    pub fn new(head: Head, body: Stored) -> Self {
+        Self { head, body, signatures: None, next_query: None }
+    }
+
     /// Adds the signatures of `record`, whose entry this is, if its body is a blob. Returns the pieces
     /// that must go before it.
     pub fn add_signatures(&mut self, record: &Record) -> Vec<Self> {
@@ -168,7 +178,7 @@ impl EntryRecord {
         let (mut rest, mut pieces) = (Bytes::from(encode(&signatures)), Vec::new());
         while rest.len() > INLINE_ENTRY_BYTES {
             let body = Stored::Inline(rest.split_to(INLINE_ENTRY_BYTES));
-            pieces.push(Self { head: Head::Piece, body, signatures: None });
+            pieces.push(Self::new(Head::Piece, body));
         }
         self.signatures = Some(Signatures { pieces: pieces.len() as u32, rest });
         pieces
@@ -199,6 +209,12 @@ impl Journal {
     /// Without the bodies.
     pub fn heads(&self) -> accountable::Journal {
         self.readable().map(|entry| Record { head: entry.head.clone(), body: None }).collect()
+    }
+
+    /// The keys of the bodies that may never have been stored.
+    pub fn optional_bodies(&self) -> Vec<String> {
+        let all = self.entries.iter().flatten().flat_map(|it| it.body.blobs());
+        all.filter(|_| self.record.marking != Marking::InStep).collect()
     }
 
     /// The entries before the first that cannot be read.

@@ -76,7 +76,14 @@ async fn a_lie_that_is_lost_with_its_leader_has_changed_no_challenge() {
 /// have arrived, the leader dies and the liar leaves for good. Returns how many challenges for the
 /// next step the workers have seen, and how many verdicts there are.
 async fn crash_after_a_false_table(is_stored: bool) -> (usize, usize) {
-    let site = OnS3::start(Shape { log_gates: 12, log_chunk: 8, workers: 0, ..SMALL }).await;
+    let site = OnS3::start(Shape {
+        log_gates: 12,
+        log_chunk: 8,
+        workers: 0,
+        flags: "--mark-lag 0",
+        ..SMALL
+    })
+    .await;
     let (service, control) = (&site.service, site.service.folder.path("control"));
     let logging = |flag: String| vec![Role::Rogue(vec!["--log-requests".into(), flag])];
     fs::write(&control, "lie:table").unwrap();

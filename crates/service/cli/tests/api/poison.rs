@@ -149,6 +149,7 @@ async fn a_job_that_makes_the_core_panic_ends_two_terms_and_no_other_job() {
             head,
             body: Stored::Inline(Default::default()),
             signatures: None,
+            next_query: None,
         });
         stopped.forge(&key::entry(run, 0), value).await;
         stopped.start().await;

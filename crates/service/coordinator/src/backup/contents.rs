@@ -25,6 +25,7 @@ use crate::needs::{self, Contents, Need};
 use crate::opening::worth;
 use crate::records::{JobRecord, Manifest, Records, Stage, Stored, Verdicts, decode, encode, key};
 use crate::sources;
+use crate::storing::StoredJournal;
 
 const AT_ONCE: usize = 16;
 /// The empty blob in each folder of [`GIVEN_UP`].
@@ -128,7 +129,11 @@ impl Copier {
     /// What is collected once its job has ended.
     pub async fn witnesses_and_journals(&self, records: &Records) -> Result<()> {
         for journal in records.proving.journals.values() {
+            let mut unstored =
+                journal.unstored_bodies(self.from.as_ref().unwrap_or(&self.to)).await?;
+            unstored.retain(|key| !self.present.contains(key));
             let bodies = journal.entries.iter().flatten().map(|it| &it.body);
+            let bodies = bodies.filter(|it| !it.blobs().iter().any(|key| unstored.contains(key)));
             each(bodies, async |body| Ok(self.stored(body, Need::Wanted).await.map(drop)?)).await?;
         }
         let (mut needed, mut seen) = (Vec::from_iter(needs::of_records(records)), BTreeSet::new());

@@ -360,8 +360,12 @@ async fn allowances_with_lanes(
     (stacking.witnesses, stacking.log_lanes) = (1 << log_lanes, log_lanes);
     let journals = (0..).zip(["a"; 20].into_iter().chain(["b"])).map(|(n, tenant)| {
         let head = Head::Passed { barrier: 0, answers: Vec::new() };
-        let entries =
-            vec![Some(EntryRecord { head, body: Stored::Lost("".into()), signatures: None })];
+        let entries = vec![Some(EntryRecord {
+            head,
+            body: Stored::Lost("".into()),
+            signatures: None,
+            next_query: None,
+        })];
         let mut journal = Journal { record: record.clone(), entries };
         journal.record.tenant = tenant.into();
         (Id([n; 16]), journal)

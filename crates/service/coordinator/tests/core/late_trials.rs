@@ -25,6 +25,7 @@ use shardproof_store::Blobs;
 use crate::{
     rig::{CIRCUIT, job},
     service::{CHUNKS, Script, Service, truth},
+    trailing,
     trial::credits,
 };
 
@@ -630,7 +631,9 @@ async fn a_receipt_from_memory_reads_nothing_and_is_what_a_later_leader_would_dr
 /// With so many chunks, the replies of every barrier are a blob.
 #[tokio::test]
 async fn a_proved_run_pays_for_the_replies_that_are_lost_before_its_receipt() {
-    let mut service = Service::with_cut(4, Fixture::generated(Kind::Random, 3000, 0, 2)).await;
+    let mut service =
+        Service::with_policy(4, Fixture::generated(Kind::Random, 3000, 0, 2), trailing::policy(0))
+            .await;
     service.holds = |task| matches!(task.work, Work::Account(_));
     while !service.tasks.iter().any(service.holds) {
         service.run(10 * MILLISECOND, truth).await;
@@ -646,7 +649,7 @@ async fn a_proved_run_pays_for_the_replies_that_are_lost_before_its_receipt() {
 
 /// A run with a lie in a barrier whose replies are a blob, as format 6 recorded it.
 async fn with_a_lie_and_no_signatures() -> Service {
-    let mut service = Service::start(4).await;
+    let mut service = trailing::with_lag(0).await;
     service.run(500 * MILLISECOND, lies_in_the_table).await;
     for (_, entry) in service.store.0.iter_mut().filter(|(key, _)| key.starts_with("entry/")) {
         *entry = encode(&EntryRecord { signatures: None, ..decode(entry).unwrap() });
@@ -688,7 +691,7 @@ async fn its_liar_is_convicted_though_the_replies_were_lost_before_that() {
 
 /// The entry with the lie is destroyed, and the job goes on in a fresh run.
 async fn convicts_without_the_entry(is_body_lost_too: bool) -> usize {
-    let mut service = Service::start(4).await;
+    let mut service = trailing::with_lag(0).await;
     service.run(500 * MILLISECOND, lies_in_the_table).await;
     service.store.0.iter_mut().rfind(|(key, _)| key.starts_with("entry/")).unwrap().1.clear();
     if is_body_lost_too {
@@ -711,7 +714,9 @@ async fn so_is_one_whose_journal_entry_has_lost_every_copy() {
 /// With so many chunks, the replies of every barrier are a blob.
 #[tokio::test]
 async fn so_is_one_who_lied_after_the_lost_entry() {
-    let mut service = Service::with_cut(4, Fixture::generated(Kind::Random, 3000, 0, 2)).await;
+    let mut service =
+        Service::with_policy(4, Fixture::generated(Kind::Random, 3000, 0, 2), trailing::policy(0))
+            .await;
     let script: Script = |worker, it| match it.query.name() {
         "table" if worker == 0 => vec![0],
         "open" => Vec::new(),
@@ -1194,7 +1199,9 @@ async fn a_chunk_whose_slice_is_lost_is_paid_only_once_its_witness_is_sent_again
 /// With so many chunks, the replies of every barrier are a blob.
 #[tokio::test]
 async fn a_reply_that_is_lost_is_sampled_by_its_signature() {
-    let service = Service::with_cut(4, Fixture::generated(Kind::Random, 3000, 0, 2)).await;
+    let service =
+        Service::with_policy(4, Fixture::generated(Kind::Random, 3000, 0, 2), trailing::policy(0))
+            .await;
     let mut service = before_the_opening(service).await;
     service.damage_blobs(keys::JOURNALS).await;
     service.cancel().await;

@@ -4,6 +4,7 @@ mod acceptance;
 mod alone;
 mod audits;
 mod blame;
+mod bodies;
 mod drains;
 mod early;
 mod first_batch;

@@ -32,6 +32,7 @@ fn busy_store() -> (Store, Fixture, Id, Id) {
             head: head(n),
             body: Stored::Inline(Default::default()),
             signatures: None,
+            next_query: None,
         })
     };
     store.0.extend([0, 1].map(|number| (key::entry(run, number), entry(number))));

@@ -20,9 +20,13 @@ const LAG: Time = 2 * SECOND;
 
 /// Its job has just been submitted.
 pub async fn with_lag(mark_lag: Time) -> Service {
+    Service::with_policy(4, Fixture::generated(Kind::Random, 256, 0, 5), policy(mark_lag)).await
+}
+
+pub fn policy(mark_lag: Time) -> Policy {
     let mut policy = Policy::default();
     policy.rules.mark_lag = mark_lag;
-    Service::with_policy(4, Fixture::generated(Kind::Random, 256, 0, 5), policy).await
+    policy
 }
 
 /// How many the workers have been asked.

@@ -23,6 +23,7 @@ use shardproof_scheduler::Answered;
 use crate::{
     rig::CIRCUIT,
     service::{CHUNKS, Service, truth},
+    trailing,
     trial::address,
 };
 
@@ -104,7 +105,7 @@ fn journal_entries(service: &Service) -> usize {
 
 #[tokio::test]
 async fn no_answer_is_accepted_and_no_challenge_leaves_before_the_replies_are_stored() {
-    let mut service = Service::start(4).await;
+    let mut service = trailing::with_lag(0).await;
     service.holds = |task| matches!(task.work, Work::Put(..));
     service.run(SECOND, truth).await;
     assert!(service.asked.last().unwrap().1 == "table" && !service.tasks.is_empty());
@@ -121,7 +122,7 @@ async fn no_answer_is_accepted_and_no_challenge_leaves_before_the_replies_are_st
 
 #[tokio::test]
 async fn a_record_whose_replies_were_never_stored_convicts_its_liar_before_the_next_challenge() {
-    let mut service = Service::start(4).await;
+    let mut service = trailing::with_lag(0).await;
     service.holds = |task| matches!(task.work, Work::Put(..));
     let lies = |worker, request: &Request| match (worker, request.query.name()) {
         (0, "table") => vec![(request.place.chunk + 1) % CHUNKS],
@@ -143,7 +144,7 @@ async fn a_record_whose_replies_were_never_stored_convicts_its_liar_before_the_n
 
 #[tokio::test]
 async fn a_run_that_ends_while_its_replies_are_being_stored_accepts_none_and_has_no_receipt_yet() {
-    let mut service = Service::start(4).await;
+    let mut service = trailing::with_lag(0).await;
     service.holds = |task| matches!(task.work, Work::Put(..));
     service.run(SECOND, truth).await;
     service.core.proving(|it| it.take_acceptances());
@@ -160,7 +161,7 @@ async fn a_run_that_ends_while_its_replies_are_being_stored_accepts_none_and_has
 
 #[tokio::test]
 async fn a_new_leader_waits_for_those_who_hold_the_chunks_and_asks_them_for_the_lost_replies() {
-    let mut service = Service::start(4).await;
+    let mut service = trailing::with_lag(0).await;
     service.holds = |task| matches!(task.work, Work::Put(..));
     service.run(SECOND, truth).await;
     let table = service.asked.iter().filter(|(_, step, _)| *step == "table").copied();

@@ -1,6 +1,7 @@
 //! A real leader in virtual time, on a bucket whose requests the test holds up or refuses.
 
 mod bans;
+mod bodies;
 mod bucket;
 mod chain;
 mod claimed_keys;

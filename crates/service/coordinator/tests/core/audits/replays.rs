@@ -115,7 +115,7 @@ async fn only_the_lines_of_a_lost_chunk_are_unchecked() {
 #[tokio::test]
 async fn a_lie_is_found_though_the_replies_that_its_challenges_follow_from_were_lost() {
     let cut = Fixture::generated(Kind::Random, 3000, 0, 2);
-    let mut service = Service::with_cut(4, cut).await;
+    let mut service = Service::with_policy(4, cut, crate::trailing::policy(0)).await;
     let script = |_, it: &Request| match (it.query.name(), it.place.chunk) {
         ("table", 0) => Vec::new(),
         ("table", 100) => vec![0],

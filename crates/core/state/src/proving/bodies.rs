@@ -1,0 +1,99 @@
+//! When the bodies of a run's records are stored.
+//!
+//! Only blame and audits read a body, and a run that is proved at once has neither. So bodies stay in
+//! memory, and the workers keep their replies too. After a crash the next leader asks for them again,
+//! and holds each to its recorded digest and signature. See journal/bodies-only-in-doubt.md.
+
+use std::mem::take;
+
+use bytes::Bytes;
+use shardproof_protocol::Id;
+
+use super::{Proving, tasks::Work};
+use crate::records::Marking;
+use crate::time::{SECOND, Time};
+
+/// From a run's first barrier. It bounds what a crash of the leader and the workers together can cost.
+const KEPT_FOR: Time = 5 * SECOND;
+
+/// Those of one run.
+#[derive(Default)]
+pub struct Bodies {
+    care: Care,
+    /// Each with its key.
+    kept: Vec<(String, Bytes)>,
+    first_barrier: Option<Time>,
+    on_their_way: usize,
+}
+
+/// It only ever rises.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Care {
+    #[default]
+    Kept,
+    /// The run does not wait for that, or lateness would put the bucket back on its path.
+    Stored,
+    /// No challenge, proof or note of pay comes before the bodies that it follows from.
+    Awaited,
+}
+
+impl Bodies {
+    /// Whether the run must wait for one.
+    pub fn are_awaited(&self) -> bool {
+        self.care == Care::Awaited && self.on_their_way > 0
+    }
+
+    /// One is in the blob store.
+    pub fn arrived(&mut self) {
+        self.on_their_way -= 1;
+    }
+}
+
+impl Proving {
+    /// The run has a new record, whose body is this `blob` unless it lies in the record.
+    pub(super) fn keep_body(&mut self, run: Id, blob: Option<(String, Bytes)>) {
+        let bodies = &mut self.runs.get_mut(&run).expect("it has just spoken").bodies;
+        bodies.first_barrier.get_or_insert(self.now);
+        bodies.kept.extend(blob);
+        let is_in_step = self.journals[&run].record.marking == Marking::InStep;
+        let is_strict = is_in_step || self.rules.mark_lag == 0;
+        self.take_care(run, if is_strict { Care::Awaited } else { Care::Kept });
+    }
+
+    /// From now on, the run's bodies get at least this care.
+    pub(super) fn take_care(&mut self, run: Id, care: Care) {
+        let Some(bodies) = self.runs.get_mut(&run).map(|live| &mut live.bodies) else { return };
+        bodies.care = bodies.care.max(care);
+        if bodies.care > Care::Kept {
+            bodies.on_their_way += bodies.kept.len();
+            for (key, bytes) in take(&mut bodies.kept) {
+                self.spawn(run, Work::Put(key, bytes));
+            }
+        }
+    }
+
+    pub(super) fn store_old_bodies(&mut self) {
+        let now = self.now;
+        self.store_bodies(|bodies| bodies.first_barrier.is_some_and(|it| it + KEPT_FOR <= now));
+    }
+
+    /// This leader is about to make way. Returns the tasks to wait for.
+    pub fn store_all_bodies(&mut self) -> Vec<u64> {
+        let first = self.tasks_so_far + 1;
+        self.store_bodies(|_| true);
+        (first..=self.tasks_so_far).collect()
+    }
+
+    /// Whether none of these tasks is left.
+    pub fn are_done(&self, tasks: &[u64]) -> bool {
+        !tasks.iter().any(|task| self.tasks.contains_key(task))
+    }
+
+    fn store_bodies(&mut self, is_due: impl Fn(&Bodies) -> bool) {
+        let due =
+            self.runs.iter().filter(|(_, it)| it.bodies.care == Care::Kept && is_due(&it.bodies));
+        for run in Vec::from_iter(due.map(|(&run, _)| run)) {
+            self.take_care(run, Care::Stored);
+        }
+    }
+}
