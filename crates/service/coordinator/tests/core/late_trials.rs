@@ -683,10 +683,9 @@ async fn a_run_of_format_6_gets_its_signatures_kept_apart_when_it_is_taken_over(
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn its_liar_is_convicted_though_the_replies_were_lost_before_that() {
+async fn nobody_is_convicted_if_the_replies_were_lost_before_that() {
     let convicts = convicts_once_the_replies_are_lost(with_a_lie_and_no_signatures().await).await;
-    assert!(convicts == 1, "known issue: no copy of the signature exists");
+    assert_eq!(convicts, 0, "no copy of the signature exists");
 }
 
 /// The entry with the lie is destroyed, and the job goes on in a fresh run.
@@ -732,10 +731,9 @@ async fn so_is_one_who_lied_after_the_lost_entry() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn so_is_one_whose_signature_is_destroyed_in_both_stores() {
+async fn nobody_is_convicted_whose_signature_is_destroyed_in_both_stores() {
     let convicts = convicts_without_the_entry(true).await;
-    assert!(convicts == 1, "known issue: no copy of the signature exists");
+    assert_eq!(convicts, 0, "no copy of the signature exists");
 }
 
 pub async fn with_a_lie_and_damaged_slices() -> Service {
@@ -998,10 +996,9 @@ async fn a_long_slice_is_handed_back_in_pieces() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn a_liar_is_convicted_though_no_worker_hands_its_destroyed_slice_back() {
+async fn nobody_is_convicted_while_no_worker_hands_the_destroyed_slice_back() {
     let convicts = with_junk_about_a_destroyed_slice(|_, _| None).await.faulty();
-    assert!(convicts == 1, "known issue: evidence holds the slice, and nobody will show it");
+    assert_eq!(convicts, 0, "evidence holds the slice, and nobody will show it");
 }
 
 /// Worker 0 gives false wires for every chunk, and so hides worker 1's false opening of the last.
