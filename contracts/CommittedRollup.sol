@@ -28,6 +28,7 @@ contract CommittedRollup {
     uint64 public committed;
     /// The hash of the history and the root after so many batches.
     mapping(uint256 count => bytes32) public checkpointAfter;
+    uint64 public firstBatch;
 
     event Committed(uint64 indexed number, uint256 publicInput, uint256 newRoot, bytes32 newHistory);
     event Settled(uint64 indexed last, uint256 stateRoot);
@@ -54,6 +55,14 @@ contract CommittedRollup {
         (registry, verifier) = (registry_, verifier_);
         stateRoot = genesisRoot;
         checkpointAfter[0] = link(0, genesisRoot);
+    }
+
+    /// Gives the first batch this number, as that of a chain which is live already. Call it before all else.
+    function startAt(uint64 first) external onlySequencer {
+        if (committed != 0) revert AlreadyCommitted();
+        if (nextVerifier != address(0)) revert ChangeIsUnderWay(changeAt);
+        checkpointAfter[first] = checkpointAfter[0];
+        (firstBatch, committed, settled) = (first, first, first);
     }
 
     /// Publishes the next batch's data, and the root that it is claimed to lead to.

@@ -1,5 +1,6 @@
 // The sequencer of contracts/CommittedRollup.sol, for the circuit beside this file. The account of PRIVATE_KEY
-// on the node at RPC_URL pays, or else the node's own first account, as anvil has.
+// on the node at RPC_URL pays, or else the node's own first account, as anvil has. With FIRST_BATCH set,
+// `deploy` starts the rollup's numbers there.
 
 import { execFileSync } from "node:child_process";
 import { mkdirSync, writeFileSync } from "node:fs";
@@ -49,9 +50,16 @@ async function commitment(rollup, number) {
   return event.args;
 }
 
+/**
+ * A rollup that was deployed before there was `startAt` has no such call.
+ * @type {(rollup: Contract) => Promise<number>}
+ */
+const firstBatchOf = (rollup) =>
+  rollup.firstBatch().then(Number, (error) => (isError(error, "CALL_EXCEPTION") ? 0 : Promise.reject(error)));
+
 /** @type {(rollup: Contract, number: number) => Promise<string>} */
 const historyBefore = async (rollup, number) =>
-  number === 0 ? ZeroHash : (await commitment(rollup, number - 1)).newHistory;
+  number === (await firstBatchOf(rollup)) ? ZeroHash : (await commitment(rollup, number - 1)).newHistory;
 
 /** @type {Record<string, (...parameters: string[]) => Promise<void>>} */
 const commands = {
@@ -67,7 +75,9 @@ const commands = {
     const verifier = (await deployVerifier(deployer, verifierFile)).target;
     const registry = (await deploy(deployer, compiled("Registry"))).target;
     const { oldRoot } = (await madeUp().next()).value;
-    const rollup = (await deploy(deployer, compiled("CommittedRollup"), registry, verifier, oldRoot)).target;
+    const contract = await deploy(deployer, compiled("CommittedRollup"), registry, verifier, oldRoot);
+    if (process.env.FIRST_BATCH) await (await contract.getFunction("startAt")(process.env.FIRST_BATCH)).wait();
+    const rollup = contract.target;
     console.log(`export SHARDPROOF_REGISTRY=${registry} SHARDPROOF_VERIFIER=${verifier} COMMITTED_ROLLUP=${rollup}`);
   },
 
@@ -75,7 +85,7 @@ const commands = {
     const [rollup, batches] = [await connect(), madeUp()];
     const first = Number(await rollup.committed());
     mkdirSync(folder);
-    for (let number = 0; number < first + Number(count); number++) {
+    for (let number = await firstBatchOf(rollup); number < first + Number(count); number++) {
       const batch = (await batches.next()).value;
       if (number < first) continue;
       const data = solidityPacked(["uint24", "uint24", "uint48"], [...batch.from, ...batch.to, ...batch.amount]);
@@ -92,15 +102,16 @@ const commands = {
     const rollup = await connect();
     const committed = Number(await rollup.committed());
     let settled = Number(await rollup.settled());
+    const firstBatch = await firstBatchOf(rollup);
     const registry = new Contract(await rollup.registry(), compiled("Registry").abi, rollup.runner);
     const filter = registry.filters.Proved([await rollup.verifier(), await rollup.nextVerifier()]);
     const statements = new Set((await registry.queryFilter(filter)).map((log) => log.topics[2]));
     /** @type {string[]} */
     const words = [];
-    for (let last = Math.max(0, settled - OVERLAP); last < committed; last++) {
+    for (let last = Math.max(firstBatch, settled - OVERLAP); last < committed; last++) {
       const { publicInput, newRoot } = await commitment(rollup, last);
       words[last] = toBeHex(publicInput, 32);
-      for (let first = Math.max(0, settled - OVERLAP); first <= settled && settled <= last; first++) {
+      for (let first = Math.max(firstBatch, settled - OVERLAP); first <= settled && settled <= last; first++) {
         if (!statements.has(keccak256(concat(words.slice(first))))) continue;
         const call = [await historyBefore(rollup, first), words.slice(first), newRoot, last + 1];
         try {

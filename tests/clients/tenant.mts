@@ -39,6 +39,19 @@ if (task === "register") {
   const others = (await client.circuits()).filter((info) => info.id !== id);
   assert.deepEqual([await client.retire(id), await client.circuits()], [others, others]);
   console.log((await client.proof(job)).public.filter((_, at) => at % 4 === 1).join(" "));
+} else if (task === "rewind") {
+  const [[circuit], stale, old, follower] = [rest, new Client({ generation: 0 }), await client.proof(2), client.proofs(2)];
+  assert.deepEqual((await follower.next()).value, old);
+  assert.equal((await client.rewind(0)).number, 1);
+  const begun = await client.start(1_204_331);
+  assert.deepEqual([await client.generation(), (await client.generations())[2]], [begun, begun]);
+  await fails(Refused, "forked", (async () => { for await (const _ of follower); })());
+  await fails(Refused, "forked", stale.submit(circuit, 1_204_331, ["1.wtns"]));
+  await fails(Refused, "forked", stale.skip(1_204_331));
+  await fails(Refused, "forked", stale.call("POST", "/v1/batches/1204331/skip"));
+  assert.equal((await client.proof(await client.submit(circuit, 1_204_331, ["2.wtns"]))).proof, old.proof);
+  assert.equal((await new Client().skip(1_204_332)).state, "skipped");
+  assert.deepEqual([await client.proofIn(0, 2), (await new Client().proofs().next()).value.batch], [old, 1_204_331]);
 } else if (task === "follow") {
   let left = Number(rest[0]);
   for await (const published of client.proofs()) {

@@ -52,6 +52,18 @@ match sys.argv[1:]:
         others = [info for info in client.circuits() if info["id"] != circuit]
         assert client.retire(circuit) == others == client.circuits()
         print(*client.proof(job)["public"][1::4])
+    case ["rewind", circuit]:
+        stale, old, follower = Client(generation=0), client.proof(2), client.proofs(2)
+        assert next(follower) == old
+        assert client.rewind(0)["number"] == 1
+        assert client.start(1_204_331) == client.generation() == client.generations()[2]
+        fails(Refused, "forked", lambda: list(itertools.islice(follower, 9)))
+        fails(Refused, "forked", lambda: stale.submit(circuit, 1_204_331, "1.wtns"))
+        fails(Refused, "forked", lambda: stale.skip(1_204_331))
+        fails(Refused, "forked", lambda: stale.call("POST", "/v1/batches/1204331/skip"))
+        assert client.proof(client.submit(circuit, 1_204_331, "2.wtns"))["proof"] == old["proof"]
+        assert Client().skip(1_204_332)["state"] == "skipped"
+        assert client.proof_in(0, 2) == old and next(Client().proofs())["batch"] == 1_204_331
     case ["follow", count]:
         for published in itertools.islice(client.proofs(), int(count)):
             print(published["batch"], flush=True)

@@ -3,7 +3,7 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import { type Input, readInputs } from "./inputs.js";
 import { Files, JsonText, PAUSE_MS, type Query, Refused, Source, Transport, Unreachable, fewAtOnce } from "./transport.js";
-import type { CellStatus, CircuitInfo, JobStatus, NumberedReceipt, OpenUpload, ProofPage, PublishedProof, Registration, VerdictSummary } from "./types.js";
+import type { CellStatus, CircuitInfo, Generation, JobStatus, NumberedReceipt, OpenUpload, ProofPage, PublishedProof, Registration, VerdictSummary } from "./types.js";
 import { Upload, publicInputs } from "./upload.js";
 
 const POLL_MS = 10_000;
@@ -21,6 +21,11 @@ export interface Options {
   patienceMs?: number;
   /** How long a coordinator may be silent before it counts as unreachable: 60 s. If it still leads, a write gets twice as long, up to five times. */
   timeoutMs?: number;
+  /**
+   * The generation that calls name. The default is the one that the client finds at its first change, and then each that it begins.
+   * So if another client rewinds, this one is refused as `forked` for the batches that were withdrawn.
+   */
+  generation?: number;
 }
 
 /** The batch failed, was skipped, or has another statement now. `job` is how it stands. */
@@ -37,6 +42,8 @@ export class Client {
   readonly #transport: Transport;
   readonly #poll: Query;
   #history?: string;
+  /** A rewind puts another object here, so calls that have begun keep theirs. */
+  #known: { number?: Promise<number> };
 
   constructor({
     urls = process.env.SHARDPROOF_URL?.split(",") ?? [],
@@ -44,14 +51,21 @@ export class Client {
     ca = process.env.SHARDPROOF_CA,
     patienceMs = 120_000,
     timeoutMs = 60_000,
+    generation,
   }: Options = {}) {
     this.#transport = new Transport(urls, token, ca, patienceMs, timeoutMs);
+    this.#known = generation === undefined ? {} : { number: Promise.resolve(generation) };
     this.#poll = { wait_ms: Math.min(POLL_MS, Math.floor(timeoutMs / 2)) };
   }
 
   /** Any operation of /openapi.json. Returns the answer's JSON value, or else its bytes. */
-  call<T = unknown>(method: string, path: string, query?: Query, body?: unknown): Promise<T> {
-    return this.#transport.repeat(() => this.#transport.once(method, path, query, body));
+  async call<T = unknown>(method: string, path: string, query?: Query, body?: unknown): Promise<T> {
+    const changesBatch = method !== "GET" && /^\/v1\/(batches\/|spans\/|uploads)/.test(path);
+    return this.#call(method, path, query, body, changesBatch ? await this.#naming() : {});
+  }
+
+  #call<T>(method: string, path: string, query: Query | undefined, body: unknown, headers: object): Promise<T> {
+    return this.#transport.repeat(() => this.#transport.once(method, path, query, body, headers));
   }
 
   /**
@@ -105,13 +119,14 @@ export class Client {
 
   /** Submits one or more .wtns files for one proof. Once this resolves, the job survives any crash. */
   async submit(circuit: string, batch: number, witnesses: string[], { deadlineS }: { deadlineS?: number } = {}): Promise<JobStatus> {
-    const sources = await Source.openAll(witnesses);
+    const [known, sources] = [this.#known, await Source.openAll(witnesses)];
+    const headers = await this.#naming(known);
     let info = await this.call<Registration>("GET", `/v1/circuits/${circuit}`);
     while (info.state !== "ready") info = await this.call<Registration>("GET", `/v1/circuits/${circuit}`, this.#poll);
     const { public_inputs } = info;
     const inputs = await fewAtOnce(sources, (source) => publicInputs(source, public_inputs));
     const statement = { batch, circuit, public: inputs.flat(), witnesses: witnesses.length, deadline_s: deadlineS };
-    const upload = new Upload(this.#transport, statement, sources);
+    const upload = new Upload(this.#transport, statement, sources, headers);
     for (;;) {
       const job = await this.#transport.repeat(() => upload.goOn());
       if (job) return job;
@@ -128,9 +143,9 @@ export class Client {
     inputs: Input[],
     { deadlineS, public: stated }: { deadlineS?: number; public?: (string | bigint)[] } = {},
   ): Promise<JobStatus> {
-    const signals = `[${await readInputs(inputs)}]`;
+    const [known, signals] = [this.#known, `[${await readInputs(inputs)}]`];
     const [call, body] = stated ? ["stated-inputs", `{"public":${JSON.stringify(stated.map(String))},"inputs":${signals}}`] : ["inputs", signals];
-    return this.call("PUT", `/v1/batches/${batch}/${call}`, { circuit, deadline_s: deadlineS }, new JsonText(body));
+    return this.#call("PUT", `/v1/batches/${batch}/${call}`, { circuit, deadline_s: deadlineS }, new JsonText(body), await this.#naming(known));
   }
 
   /** The uploads that were neither submitted nor deleted. They count against the limits until they expire. */
@@ -173,8 +188,8 @@ export class Client {
 
   /**
    * Every published proof from batch `from` on, in order and once each. It never ends.
-   * It throws `Refused` with the code `forked` if the service is restored, and so may use those numbers again.
-   * It does so too if the restore came since this client last read proofs. The call after that starts afresh.
+   * It throws `Refused` with the code `forked` after a restore or a rewind, since those numbers may be used again.
+   * It does so too if that came since this client last read proofs. The call after that starts afresh.
    */
   async *proofs(from = 0): AsyncGenerator<PublishedProof> {
     let history = this.#history;
@@ -182,7 +197,7 @@ export class Client {
       const page = await this.call<ProofPage>("GET", "/v1/proofs", { from, ...this.#poll });
       this.#history = page.history ?? history;
       if (page.history && page.history !== (history ??= page.history)) {
-        throw new Refused({ code: "forked", message: "the service was restored, and may use batch numbers again" });
+        throw new Refused({ code: "forked", message: "the service was restored or the tenant has rewound, so batch numbers may be used again" });
       }
       yield* page.proofs;
       from = page.next;
@@ -236,6 +251,55 @@ export class Client {
     return this.#steer(batch, "skip");
   }
 
+  /** Makes this the first batch of a tenant that has none. If it is the first already, nothing changes. */
+  start(batch: number): Promise<Generation> {
+    return this.#begin("start", batch);
+  }
+
+  /** Withdraws every batch from this one on, proved or not, and every span that reaches it. */
+  rewind(batch: number): Promise<Generation> {
+    return this.#begin("rewind", batch);
+  }
+
+  /** The tenant's present generation. Asking does not move this client into it. */
+  generation(): Promise<Generation> {
+    return this.call("GET", "/v1/generation");
+  }
+
+  /** All of them, the oldest first. */
+  generations(): Promise<Generation[]> {
+    return this.call("GET", "/v1/generations");
+  }
+
+  /** The proof that this number had in that generation, even if it has been withdrawn. */
+  proofIn(generation: number, batch: number): Promise<PublishedProof> {
+    return this.call("GET", `/v1/batches/${batch}/proof`, { generation });
+  }
+
+  async #begin(verb: string, batch: number): Promise<Generation> {
+    const begun = await this.call<Generation>("POST", `/v1/${verb}`, {}, { batch, after: await this.#named() });
+    // A later rewind may have been answered first.
+    this.#known = { number: this.#named().then((number) => Math.max(number, begun.number)) };
+    return begun;
+  }
+
+  /** A call takes `known` as it begins, and names that generation in all its tries. */
+  #named(known = this.#known): Promise<number> {
+    return (known.number ??= this.generation().then(
+      (present) => present.number,
+      (error) => {
+        // The way back from an upgrade leads to a service from before generations.
+        if (error instanceof Refused && error.code === "not_found") return 0;
+        known.number = undefined;
+        throw error;
+      },
+    ));
+  }
+
+  async #naming(known = this.#known): Promise<object> {
+    return { "shardproof-generation": String(await this.#named(known)) };
+  }
+
   /** Changes a setting. Each try names its moment, so that one which arrives late does nothing. */
   #set<T>(method: string, path: string, body?: Files): Promise<T> {
     return this.#transport.repeat(async () => {
@@ -246,8 +310,8 @@ export class Client {
 
   /** A try that was given up may still arrive, after later calls. So each names the job that it means. */
   async #steer(batch: number, verb: string, query: Query = {}): Promise<JobStatus> {
+    const named = await this.#naming();
     const seen = await this.call<Buffer>("GET", `/v1/batches/${batch}/seen`);
-    const headers = { "shardproof-seen": seen.toString() };
-    return this.#transport.repeat(() => this.#transport.once("POST", `/v1/batches/${batch}/${verb}`, query, undefined, headers));
+    return this.#call("POST", `/v1/batches/${batch}/${verb}`, query, undefined, { ...named, "shardproof-seen": seen.toString() });
   }
 }

@@ -199,6 +199,20 @@ export interface components {
                 reason: string;
             };
         };
+        /** @description One generation of a tenant's batches and spans. */
+        Generation: {
+            /**
+             * Format: int64
+             * @description Its lowest batch.
+             */
+            first_batch: number;
+            /**
+             * Format: int64
+             * @description It is 0 until the tenant starts at a later batch, or rewinds.
+             */
+            number: number;
+            withdrawn?: components["schemas"]["Withdrawn"] | null;
+        };
         /** @description Leave to store one [`Pack`]. */
         Grant: {
             /** @description Where to PUT it. Null if the blob store has no URLs. */
@@ -246,6 +260,7 @@ export interface components {
              * @description Its number.
              */
             batch: number;
+            batches?: components["schemas"]["SpanRange"] | null;
             /**
              * Format: int64
              * @description The longest time from a failed proof until its evidence was durable.
@@ -337,6 +352,19 @@ export interface components {
              * @description Its number among the tenant's spans.
              */
             span: number;
+        };
+        /** @description Where a start or a rewind goes on. */
+        NewGeneration: {
+            /**
+             * Format: int64
+             * @description The number of the present generation.
+             */
+            after: number;
+            /**
+             * Format: int64
+             * @description The first batch of the new generation's own.
+             */
+            batch: number;
         };
         /** @description What a tenant says before it sends a witness. */
         NewUpload: {
@@ -541,7 +569,7 @@ export interface components {
         };
         /** @description Consecutive published proofs. A batch that is left out was skipped. */
         ProofPage: {
-            /** @description It changes with a restore, after which the numbers of earlier pages may be used again. */
+            /** @description It changes with a restore or a rewind, after which the numbers of earlier pages may be used again. */
             history?: string | null;
             /**
              * Format: int64
@@ -838,6 +866,11 @@ export interface components {
         };
         /** @description How far a tenant's spans have come. */
         Spanning: {
+            /**
+             * Format: int64
+             * @description The one that these numbers are of.
+             */
+            generation?: number;
             /** @description There is no room to hold another such batch, so a span should not wait for more. */
             is_full: boolean;
             latest?: components["schemas"]["LatestSpan"] | null;
@@ -987,6 +1020,19 @@ export interface components {
             /** @enum {string} */
             for: "span";
         };
+        /** @description What a rewind took out of the generation before. Lower numbers are shared with that one. */
+        Withdrawn: {
+            /**
+             * Format: int64
+             * @description Every batch from this one on.
+             */
+            from_batch: number;
+            /**
+             * Format: int64
+             * @description Every span from this one on.
+             */
+            from_span: number;
+        };
         /** @description One worker's part in a run. */
         WorkerReceipt: {
             /** @description One for each request. */
@@ -1072,6 +1118,7 @@ export type ErrorCode = components['schemas']['ErrorCode'];
 export type Failure = components['schemas']['Failure'];
 export type FailureCode = components['schemas']['FailureCode'];
 export type Flaw = components['schemas']['Flaw'];
+export type Generation = components['schemas']['Generation'];
 export type Grant = components['schemas']['Grant'];
 export type JobList = components['schemas']['JobList'];
 export type JobState = components['schemas']['JobState'];
@@ -1079,6 +1126,7 @@ export type JobStatus = components['schemas']['JobStatus'];
 export type KeyMaking = components['schemas']['KeyMaking'];
 export type Latency = components['schemas']['Latency'];
 export type LatestSpan = components['schemas']['LatestSpan'];
+export type NewGeneration = components['schemas']['NewGeneration'];
 export type NewUpload = components['schemas']['NewUpload'];
 export type NextSpan = components['schemas']['NextSpan'];
 export type NumberedReceipt = components['schemas']['NumberedReceipt'];
@@ -1112,6 +1160,7 @@ export type Turn = components['schemas']['Turn'];
 export type UploadStatus = components['schemas']['UploadStatus'];
 export type VerdictSummary = components['schemas']['VerdictSummary'];
 export type Waiting = components['schemas']['Waiting'];
+export type Withdrawn = components['schemas']['Withdrawn'];
 export type WorkerReceipt = components['schemas']['WorkerReceipt'];
 export type WorkerState = components['schemas']['WorkerState'];
 export type WorkerStatus = components['schemas']['WorkerStatus'];

@@ -34,6 +34,7 @@ export class Upload {
     private readonly transport: Transport,
     private readonly statement: NewUpload,
     private readonly sources: Source[],
+    private readonly headers: object,
   ) {}
 
   /** Where the upload stands, or nothing if that is further than ever before. */
@@ -59,7 +60,7 @@ export class Upload {
   async goOn(): Promise<JobStatus | undefined> {
     let answer;
     if (!this.#route) {
-      answer = await this.transport.once<Submission>("POST", "/v1/uploads", {}, this.statement);
+      answer = await this.transport.once<Submission>("POST", "/v1/uploads", {}, this.statement, this.headers);
       if ("job" in answer) return answer.job;
       this.#route = `/v1/uploads/${answer.upload.id}`;
     }

@@ -280,6 +280,21 @@ class Latency(TypedDict):
     """
 
 
+class NewGeneration(TypedDict, closed=True):
+    """
+    Where a start or a rewind goes on.
+    """
+
+    after: int
+    """
+    The number of the present generation.
+    """
+    batch: int
+    """
+    The first batch of the new generation's own.
+    """
+
+
 class NewUpload(TypedDict, closed=True):
     """
     What a tenant says before it sends a witness.
@@ -907,6 +922,21 @@ Why a job is not moving.
 """
 
 
+class Withdrawn(TypedDict):
+    """
+    What a rewind took out of the generation before. Lower numbers are shared with that one.
+    """
+
+    from_batch: int
+    """
+    Every batch from this one on.
+    """
+    from_span: int
+    """
+    Every span from this one on.
+    """
+
+
 class WorkerReceipt(TypedDict):
     """
     One worker's part in a run.
@@ -1048,6 +1078,22 @@ class Failure(TypedDict):
     """
 
 
+class Generation(TypedDict):
+    """
+    One generation of a tenant's batches and spans.
+    """
+
+    first_batch: int
+    """
+    Its lowest batch.
+    """
+    number: int
+    """
+    It is 0 until the tenant starts at a later batch, or rewinds.
+    """
+    withdrawn: NotRequired[Withdrawn | None]
+
+
 class JobStatus(TypedDict):
     """
     One batch of one tenant. Moments are in milliseconds since the Unix epoch.
@@ -1073,6 +1119,7 @@ class JobStatus(TypedDict):
     """
     Its number.
     """
+    batches: NotRequired[SpanRange | None]
     blame_ms: int
     """
     The longest time from a failed proof until its evidence was durable.
@@ -1210,7 +1257,7 @@ class ProofPage(TypedDict):
 
     history: NotRequired[str | None]
     """
-    It changes with a restore, after which the numbers of earlier pages may be used again.
+    It changes with a restore or a rewind, after which the numbers of earlier pages may be used again.
     """
     next: int
     """
@@ -1369,6 +1416,10 @@ class Spanning(TypedDict):
     How far a tenant's spans have come.
     """
 
+    generation: NotRequired[int]
+    """
+    The one that these numbers are of.
+    """
     is_full: bool
     """
     There is no room to hold another such batch, so a span should not wait for more.

@@ -23,9 +23,9 @@ def public_inputs(source: Source, count: int) -> list[str]:
 
 
 class Upload:
-    def __init__(self, transport: Transport, new: NewUpload, sources: list[Source]):
+    def __init__(self, transport: Transport, new: NewUpload, sources: list[Source], headers: dict[str, str]):
         self._once, self._new, self._sources = transport.once, new, sources
-        self._repeat = transport.repeat
+        self._repeat, self._headers = transport.repeat, headers
         self._route: str | None = None
         self._furthest = 0
 
@@ -52,7 +52,7 @@ class Upload:
     def go_on(self) -> JobStatus | None:
         """Returns the job, or None if more has arrived than ever before, which earns fresh patience."""
         if not self._route:
-            answer = self._once("POST", "/v1/uploads", body=self._new)
+            answer = self._once("POST", "/v1/uploads", body=self._new, headers=self._headers)
             if "job" in answer:
                 return answer["job"]
             self._route = f"/v1/uploads/{answer['upload']['id']}"

@@ -22,9 +22,10 @@ enum Series {
 impl From<&Shelved> for Series {
     fn from(shelved: &Shelved) -> Self {
         match shelved {
-            Shelved::Batches { tenant, .. } | Shelved::Circuits { tenant, .. } => {
-                Self::Tenant(tenant.clone())
-            }
+            Shelved::Circuits { tenant, .. }
+            | Shelved::Generations { tenant, .. }
+            | Shelved::Batches { tenant, .. }
+            | Shelved::Withdrawn { tenant, .. } => Self::Tenant(tenant.clone()),
             Shelved::Verdicts { .. } => Self::Verdicts,
             Shelved::Receipts { .. } => Self::Receipts,
         }

@@ -360,7 +360,13 @@ impl Core {
         for Due { shelved, .. } in in_turn.into_iter().chain(self.archiving.out_of_turn(due())) {
             let records = match &shelved {
                 Shelved::Circuits { tenant, ids } => self.ledger.circuit_records(tenant, ids),
-                Shelved::Batches { tenant, end } => self.ledger.batch_records(tenant, *end),
+                Shelved::Generations { tenant, last } => {
+                    self.ledger.generation_records(tenant, *last)
+                }
+                Shelved::Batches { tenant, end, .. } => self.ledger.batch_records(tenant, *end),
+                Shelved::Withdrawn { tenant, places, .. } => {
+                    self.ledger.withdrawn_records(tenant, places)
+                }
                 Shelved::Receipts { end } => self.proving.receipt_records(*end),
                 Shelved::Verdicts { .. } => {
                     self.proving.verdict_shelf().expect("it is due").records
@@ -380,7 +386,18 @@ impl Core {
                 // Each term begins with these, and even a short one should get further.
                 self.archive();
             }
-            (Shelved::Batches { tenant, end }, Ok(())) => self.ledger(|l| l.archived(&tenant, end)),
+            (Shelved::Generations { tenant, last }, Ok(())) => {
+                self.ledger(|l| l.generations_archived(&tenant, last));
+            }
+            // After a rewind these numbers may be those of other jobs.
+            (Shelved::Batches { tenant, lineage, end }, Ok(())) => {
+                if lineage.current() == self.ledger.lineage(&tenant).current() {
+                    self.ledger(|l| l.archived(&tenant, end));
+                }
+            }
+            (Shelved::Withdrawn { tenant, places, .. }, Ok(())) => {
+                self.ledger(|l| l.withdrawn_archived(&tenant, &places));
+            }
             (Shelved::Receipts { end }, Ok(())) => self.proving(|proving| proving.archived(end)),
             (Shelved::Verdicts { page }, Ok(())) => self.proving(|it| it.verdicts_archived(page)),
             (shelved, Err(error)) if error.is::<Panic>() => {

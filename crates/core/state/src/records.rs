@@ -1,6 +1,7 @@
 //! Everything that outlives a leader, and its keys in the metadata store.
 
 mod calculator;
+mod generation;
 mod job;
 mod life;
 mod reading;
@@ -17,6 +18,7 @@ use shardproof_writes::Write;
 
 pub use self::{
     calculator::{Calculated, CalculatorRecord},
+    generation::{Beginning, Fork, GenerationRecord, Lineage, Place, StatementRecord},
     job::*,
     life::CircuitLife,
     reading::*,
@@ -52,8 +54,10 @@ pub fn put(key: String, value: &impl Serialize) -> Write {
 
 /// The keys of the metadata store. Numbers are padded so that keys sort by them.
 pub mod key {
+    use std::ops::RangeInclusive;
+
     use shardproof_circuit::Digest;
-    use shardproof_protocol::{Address, Id};
+    use shardproof_protocol::{Address, Id, api::owner_of};
 
     /// The folder of all registrations.
     pub const CIRCUITS: &str = "circuit";
@@ -85,11 +89,25 @@ pub mod key {
     pub fn waited(run: Id) -> String {
         format!("waited/{run}")
     }
-    /// A batch that is not archived.
+    /// A batch of a tenant's first generation. For any other, see [`Place::key`](super::Place::key).
     pub fn job(tenant: &str, batch: u64) -> String {
         format!("job/{tenant}/{batch:020}")
     }
-    /// In the archive only: a job that proved this statement.
+    /// Those of the batches up to `last`, in all generations.
+    pub fn jobs(tenant: &str, last: u64) -> RangeInclusive<String> {
+        job(tenant, 0)..=job(tenant, last) + "."
+    }
+    /// The folder of all generations.
+    pub const GENERATIONS: &str = "generation";
+    /// A generation of this tenant's batches and spans. It is in the archive too.
+    pub fn generation(tenant: &str, number: u64) -> String {
+        format!("{GENERATIONS}/{}/{number:020}", owner_of(tenant))
+    }
+    /// Those of all its generations.
+    pub fn generations(tenant: &str) -> RangeInclusive<String> {
+        generation(tenant, 0)..=generation(tenant, u64::MAX)
+    }
+    /// In the archive only: a [`StatementRecord`](super::StatementRecord).
     pub fn statement(tenant: &str, statement: Digest) -> String {
         format!("statement/{tenant}/{statement}")
     }
@@ -215,9 +233,15 @@ pub enum Shelved {
     /// A tenant's registrations of these circuits. They stay in the metadata store as well.
     #[allow(missing_docs, reason = "the fields are named")]
     Circuits { tenant: String, ids: Vec<Digest> },
-    /// A tenant's batches below `end`.
+    /// A tenant's generations up to `last`. They stay in the metadata store as well.
     #[allow(missing_docs, reason = "the fields are named")]
-    Batches { tenant: String, end: u64 },
+    Generations { tenant: String, last: u64 },
+    /// A tenant's batches below `end`, in the latest generation of `lineage`.
+    #[allow(missing_docs, reason = "the fields are named")]
+    Batches { tenant: String, lineage: Lineage, end: u64 },
+    /// Final jobs that `lineage` has withdrawn.
+    #[allow(missing_docs, reason = "the fields are named")]
+    Withdrawn { tenant: String, lineage: Lineage, places: Vec<Place> },
     /// The receipts below `end`.
     #[allow(missing_docs, reason = "the fields are named")]
     Receipts { end: u64 },
@@ -239,7 +263,7 @@ impl Shelf {
     pub const FULL: usize = 32;
     /// The most batches or receipts that one has. A shelf waits for a tick, a commit and a mark,
     /// whatever its size.
-    const MOST: u64 = 256;
+    pub(crate) const MOST: u64 = 256;
 
     /// How many of `held` records may go now, if `keep` are to stay.
     pub fn size(held: u64, keep: u64) -> Option<u64> {

@@ -84,7 +84,26 @@ pub struct OneBatch {
     #[arg(long)]
     pub batch: u64,
     #[command(flatten)]
-    pub service: Service,
+    pub service: InGeneration,
+}
+
+/// The arguments of a command whose numbers are those of one generation.
+#[derive(Clone, clap::Args)]
+pub struct InGeneration {
+    /// The generation that is meant, so that a script which runs late changes nothing after a
+    /// rewind. With it, `proof` also fetches a withdrawn proof [default: the present one].
+    #[arg(long, value_name = "NUMBER")]
+    pub generation: Option<u64>,
+    #[command(flatten)]
+    service: Service,
+}
+
+impl InGeneration {
+    pub fn call<T>(self, call: impl AsyncFnOnce(Client) -> Result<T>) -> Result<T> {
+        let named =
+            |client: Client| self.generation.map_or(client.clone(), |it| client.in_generation(it));
+        self.service.call(async |client| call(named(client)).await)
+    }
 }
 
 /// Waits until the span has begun, unless spans are off. Nobody can say beforehand when that will be.

@@ -153,6 +153,8 @@ async fn install_and_use(install: &str, program: &str) {
     tenant.run(compile).await;
     let recipients = tenant.run(&format!("{program} inputs")).await;
     assert_eq!(recipients, format!("900000000000000000001 1000000000000000000001 {}", 1u128 << 70));
+
+    tenant.run(&format!("{program} rewind {circuit}")).await;
 }
 
 #[tokio::test]

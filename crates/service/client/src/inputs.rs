@@ -54,13 +54,14 @@ impl Client {
         options: SubmitOptions,
         progress: impl Fn() + Send + Sync + 'static,
     ) -> Result<Submitted, Error> {
+        let generation = self.named().await?;
         let key = self.cut_key(circuit).await?;
         Batch::check_count(&key, inputs.len())?;
         let json = Bytes::from(serde_json::to_vec(&inputs).expect("they are JSON"));
         let witness_bytes = json.len() as u64;
         if self.choose(options.slicing, circuit, &key, witness_bytes).await? == Slicing::Coordinator
         {
-            match self.put(&path("inputs", circuit, number, options), json).await {
+            match self.put(generation, &path("inputs", circuit, number, options), json).await {
                 Err(error)
                     if error.code() == Some(ErrorCode::TooLarge)
                         && options.slicing == Slicing::Auto =>
@@ -72,7 +73,7 @@ impl Client {
         }
         let calculator = self.calculator(circuit, &key).await?;
         let batch = calculate(&key, calculator, inputs, progress).await?;
-        self.send(circuit, number, key, batch, sliced_here(options)).await
+        self.send(circuit, (generation, number), key, batch, sliced_here(options)).await
     }
 
     /// Like [`Self::submit_inputs`], but workers calculate the witnesses, and so see the inputs.
@@ -85,13 +86,14 @@ impl Client {
         public: &[Fr],
         options: SubmitOptions,
     ) -> Result<Submitted, Error> {
+        let generation = self.named().await?;
         // Not as a `Value`, which would round long numbers.
         let inputs = serde_json::to_string(inputs).expect("they are JSON");
         let public = serde_json::json!(format_public(public));
         let json = Bytes::from(format!(r#"{{"public":{public},"inputs":{inputs}}}"#));
         let (witness_bytes, path) =
             (json.len() as u64, path("stated-inputs", circuit, number, options));
-        Ok(Submitted { job: self.put(&path, json).await?, witness_bytes })
+        Ok(Submitted { job: self.put(generation, &path, json).await?, witness_bytes })
     }
 
     /// Like [`Self::submit_inputs`], with a calculator of this machine. So it slices here too.
@@ -104,10 +106,11 @@ impl Client {
         options: SubmitOptions,
         progress: impl Fn() + Send + Sync + 'static,
     ) -> Result<Submitted, Error> {
+        let generation = self.named().await?;
         let key = self.cut_key(circuit).await?;
         Batch::check_count(&key, inputs.len())?;
         let batch = calculate(&key, calculator.clone(), inputs, progress).await?;
-        self.send(circuit, number, key, batch, sliced_here(options)).await
+        self.send(circuit, (generation, number), key, batch, sliced_here(options)).await
     }
 
     /// The service is asked each time, since a calculator can be replaced.
@@ -128,11 +131,11 @@ impl Client {
 
     async fn put<T: serde::de::DeserializeOwned>(
         &self,
+        generation: u64,
         path: &str,
         body: Bytes,
     ) -> Result<T, Error> {
-        let put = || self.transport.once(Method::PUT, path, |put| put.body(body.clone()));
-        crate::transport::parse(&self.transport.repeat(put).await?)
+        self.change(generation, (Method::PUT, path), |put| put.body(body.clone())).await
     }
 }
 

@@ -21,6 +21,7 @@ mod coordinators;
 mod error;
 mod feeds;
 mod fleet;
+mod generations;
 mod inputs;
 mod jobs;
 mod marks;
@@ -80,7 +81,7 @@ impl ClientConfig {
     }
 }
 
-/// Clones share connections and caches.
+/// Clones share connections, caches and their generation.
 #[derive(Clone)]
 pub struct Client {
     transport: Arc<Transport>,
@@ -88,6 +89,7 @@ pub struct Client {
     /// The one whose feeds it reads, if it reads only one.
     cell: Option<u32>,
     reads_spans: bool,
+    generation: Arc<generations::Known>,
 }
 
 impl Client {
@@ -99,6 +101,7 @@ impl Client {
             keys: Arc::new(KeyCache::new(config.cache)),
             cell: None,
             reads_spans: false,
+            generation: Arc::default(),
         })
     }
 

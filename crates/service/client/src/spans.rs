@@ -4,7 +4,7 @@ use reqwest::Method;
 use serde::de::DeserializeOwned;
 use shardproof_protocol::api::{SpanRange, SpanSettings, Spanning};
 
-use crate::{Client, Error, transport::parse};
+use crate::{Client, Error};
 
 impl Client {
     /// A client whose statuses and proofs are those of the tenant's spans, by their numbers.
@@ -30,8 +30,7 @@ impl Client {
     /// Has these batches proved as one span. It is always safe to call again.
     pub async fn submit_span(&self, span: u64, batches: SpanRange) -> Result<Spanning, Error> {
         let path = format!("/v1/spans/{span}");
-        let put = || self.transport.once(Method::PUT, &path, |request| request.json(&batches));
-        parse(&self.transport.repeat(put).await?)
+        self.change(self.named().await?, (Method::PUT, &path), |put| put.json(&batches)).await
     }
 
     /// Gets a path about jobs, for the batches or the spans that this client reads.

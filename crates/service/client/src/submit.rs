@@ -67,10 +67,10 @@ impl Client {
         options: SubmitOptions,
     ) -> Result<Submitted, Error> {
         // First, since any call may take minutes, and the tenant may write its next witness meanwhile.
-        let files = Source::open_all(files).await?;
+        let (files, generation) = tokio::try_join!(biased; Source::open_all(files), self.named())?;
         let key = self.cut_key(circuit).await?;
         let batch = Batch::open(&key, files).await?;
-        self.send(circuit, number, key, batch, options).await
+        self.send(circuit, (generation, number), key, batch, options).await
     }
 
     /// The tenant's uploads that have been neither submitted nor deleted, the stalest first.
@@ -90,7 +90,7 @@ impl Client {
     pub(crate) async fn send(
         &self,
         circuit: Digest,
-        number: u64,
+        (generation, number): (u64, u64),
         key: Arc<CutKey>,
         batch: Batch,
         options: SubmitOptions,
@@ -108,7 +108,8 @@ impl Client {
         let (mut openings, mut backoff) = (0, self.transport.backoff());
         loop {
             openings += 1;
-            let upload = match self.transport.post("/v1/uploads", &new).await? {
+            let open = self.change(generation, (Method::POST, "/v1/uploads"), |it| it.json(&new));
+            let upload = match open.await? {
                 Submission::Job(job) => return Ok(Submitted { job, witness_bytes: 0 }),
                 Submission::Upload(upload) => upload,
             };

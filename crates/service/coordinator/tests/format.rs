@@ -27,11 +27,13 @@ macro_rules! shapes {
 #[test]
 fn no_record_changes_its_shape_unless_the_format_changes_its_number() {
     let shapes = shapes![
+        Beginning,
         Cause,
         Finding,
         Head,
         Marking,
         Credit,
+        MadeOf,
         Scheme,
         SpanMode,
         Stage,
@@ -43,6 +45,8 @@ fn no_record_changes_its_shape_unless_the_format_changes_its_number() {
         EntryRecord,
         FeedHead,
         Findings,
+        FloorRecord,
+        GenerationRecord,
         JobRecord,
         KeptRecord,
         Manifest,
@@ -50,6 +54,7 @@ fn no_record_changes_its_shape_unless_the_format_changes_its_number() {
         Resent,
         RunRecord,
         SpanningRecord,
+        StatementRecord,
         WorkerReceipt,
         UploadRecord,
         VerdictRecord,

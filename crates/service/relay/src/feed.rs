@@ -80,6 +80,6 @@ pub(crate) async fn starting_at(client: &Client, first: u64, root: U256) -> Opti
     }
 }
 
-fn is_passing(error: &Error) -> bool {
+pub(crate) fn is_passing(error: &Error) -> bool {
     matches!(error, Error::Unreachable(_)) || error.code().is_some_and(|it| it.is_transient())
 }

@@ -13,6 +13,7 @@ mod fees;
 mod queue;
 mod recut;
 mod relay;
+mod rewinds;
 mod signer;
 mod thrift;
 
@@ -86,7 +87,7 @@ pub struct Config {
     pub resend_after: Duration,
     /// The first of the service's batches to read. Earlier ones are never posted.
     pub from: u64,
-    /// The contract's number for the first proof that is read.
+    /// The contract's number for the first proof that is read. If both are 0, it is the contract's first.
     pub at: u64,
     /// Stop once the contract has accepted so many batches.
     pub until: Option<u64>,

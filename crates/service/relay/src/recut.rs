@@ -26,8 +26,9 @@ pub(crate) fn may_be_longer(queue: &Queue, contract: State) -> bool {
 /// The tenant's batches that make up `rest`, with their own proofs. The inner error says why there are none.
 pub(crate) async fn pieces(client: &Client, rest: &Batch) -> Result<Result<Vec<Batch>, String>> {
     let (mut left, mut pieces) = (&rest.inputs[..], Vec::new());
-    // Each span has a batch, so none has one with a lower number than its own.
-    for number in (rest.number..client.spanning().await?.next_batch).rev() {
+    // Each span has a batch, so as many come before its first as there are spans before it.
+    let first = client.generation().await?.first_batch;
+    for number in (first + rest.number..client.spanning().await?.next_batch).rev() {
         let job = client.status(number).await?;
         if job.span.is_some_and(|span| span <= rest.number) {
             break;

@@ -9,7 +9,7 @@ use shardproof_writes::Write;
 use super::{Event, Ledger, Prior, spans::is_spans, tenant::conflict};
 use crate::{
     proofs::Proved,
-    records::{Calculated, Cause, Effort, FailureRecord, JobRecord, Stage, Stored, key, put},
+    records::{Calculated, Cause, Effort, FailureRecord, JobRecord, MadeOf, Stage, Stored, put},
     spec::RunSpec,
     time::{MILLISECOND, SECOND, Time},
 };
@@ -277,11 +277,12 @@ impl Ledger {
         &mut self,
         tenant: &str,
         batch: u64,
-        job: JobRecord,
+        mut job: JobRecord,
         mut writes: Vec<Write>,
         starts: Option<(RunSpec, Stored)>,
     ) {
-        writes.push(put(key::job(tenant, batch), &job));
+        job.made_of = self.planned_range(tenant, batch, &job).map_or(job.made_of, MadeOf::Batches);
+        writes.push(put(self.lineage(tenant).key(tenant, batch), &job));
         let (is_taken, statement) = (!matches!(job.stage, Stage::Failed(_)), job.statement);
         let (is_skipped, next_run) = (matches!(job.stage, Stage::Skipped), job.run());
         self.live.extend(job.run().map(|run| (run, (tenant.into(), batch))));

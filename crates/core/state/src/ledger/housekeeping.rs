@@ -9,11 +9,11 @@ use shardproof_protocol::{
 };
 use shardproof_writes::{MAX_WRITES, Write};
 
-use super::{Ledger, submission::OpenUpload};
+use super::{Ledger, spans::is_spans, submission::OpenUpload};
 use crate::{
     records::{
-        Cause, Due, FloorRecord, Shelf, Shelved, Stage, Statement, Stored, UploadRecord, encode,
-        key, put,
+        Cause, Due, FloorRecord, JobRecord, Place, Shelf, Shelved, Stage, Statement,
+        StatementRecord, UploadRecord, encode, key, put,
     },
     spec::JobInputs,
     time::{SECOND, Time},
@@ -21,8 +21,6 @@ use crate::{
 
 /// A change of leader gives a job back this much of its allowance, at most.
 pub const NOTING_PERIOD: Time = SECOND;
-/// No blob takes less than a block of a disk.
-const LEAST_BLOB_BYTES: u64 = 4 << 10;
 
 impl Ledger {
     /// To be called several times a second.
@@ -130,8 +128,8 @@ impl Ledger {
         skipped.flat_map(|job| &job.witness).map(|witness| witness.upload).collect()
     }
 
-    /// For each tenant, its circuits that are not archived, or else its oldest published batches if
-    /// it has enough of them. So no proof is archived before the record of its key.
+    /// For each tenant, the first of these that it has: circuits and generations that are not archived,
+    /// withdrawn jobs, and enough published batches. So no proof is archived before the record of its key.
     pub fn due_shelves(&self) -> impl Iterator<Item = Due> {
         self.tenants.iter().filter_map(|(name, tenant)| {
             // Archiving reads the keys, and must not hold up the next turn.
@@ -145,12 +143,25 @@ impl Ledger {
                 });
             }
             self.tenants.get(owner_of(name)).filter(|it| it.unarchived_circuits.is_empty())?;
+            let lineage = tenant.lineage.clone();
+            if !self.has_archived_generations(name) {
+                let shelved =
+                    Shelved::Generations { tenant: name.clone(), last: lineage.current() };
+                return (!is_spans(name)).then_some(Due { shelved, records: 1 });
+            }
+            if !tenant.withdrawn.is_empty() {
+                let places =
+                    Vec::from_iter(tenant.withdrawn.keys().take(Shelf::MOST as _).copied());
+                let records = places.len();
+                let shelved = Shelved::Withdrawn { tenant: name.clone(), lineage, places };
+                return Some(Due { shelved, records });
+            }
             let published = tenant.next_batch - tenant.floor;
             let end = tenant.floor + Shelf::size(published, self.limits.recent_batches)?;
             let jobs = tenant.jobs.range(..end);
             let records =
                 jobs.map(|(_, job)| 1 + usize::from(!matches!(job.stage, Stage::Skipped))).sum();
-            Some(Due { shelved: Shelved::Batches { tenant: name.clone(), end }, records })
+            Some(Due { shelved: Shelved::Batches { tenant: name.clone(), lineage, end }, records })
         })
     }
 
@@ -162,15 +173,30 @@ impl Ledger {
 
     /// The same of its batches below `end`.
     pub fn batch_records(&self, name: &str, end: u64) -> Vec<(String, Vec<u8>)> {
-        let mut records = Vec::new();
-        for (&batch, job) in self.tenants[name].jobs.range(..end) {
-            records.push((key::job(name, batch), encode(job)));
-            if let Some(statement) = job.statement.filter(|_| !matches!(job.stage, Stage::Skipped))
-            {
-                let proof = encode(job.proof().unwrap_or(&Stored::NO_PROOF));
-                records.push((key::statement(name, statement.digest), proof));
+        let tenant = &self.tenants[name];
+        let jobs = tenant.jobs.range(..end).map(|(&batch, job)| (tenant.lineage.place(batch), job));
+        self.job_records(name, jobs)
+    }
+
+    /// The same of these withdrawn jobs.
+    pub fn withdrawn_records(&self, name: &str, places: &[Place]) -> Vec<(String, Vec<u8>)> {
+        self.job_records(name, places.iter().map(|&it| (it, &self.tenants[name].withdrawn[&it])))
+    }
+
+    fn job_records<'a>(
+        &self,
+        name: &str,
+        jobs: impl Iterator<Item = (Place, &'a JobRecord)>,
+    ) -> Vec<(String, Vec<u8>)> {
+        let (mut records, mut statements) = (Vec::new(), BTreeMap::<_, StatementRecord>::new());
+        for (place, job) in jobs {
+            records.push((place.key(name), encode(job)));
+            if let Some((key, own)) = StatementRecord::of(name, place, job) {
+                let first = statements.entry(key).or_insert(own.clone());
+                *first = first.merged(own, false, &self.tenants[name].lineage);
             }
         }
+        records.extend(statements.into_iter().map(|(key, record)| (key, encode(&record))));
         records
     }
 
@@ -184,14 +210,12 @@ impl Ledger {
         self.note_repeats_of(name, end);
         let tenant = self.tenant(name);
         let batches = Vec::from_iter(std::mem::replace(&mut tenant.floor, end)..end);
-        let archived = tenant.jobs.extract_if(..end, |_, _| true).map(|(_, job)| job);
-        let workless = archived.filter(|job| job.took_no_work());
-        let copies = workless.map(|job| 2 * LEAST_BLOB_BYTES.max(encode(&job).len() as u64));
-        tenant.workless_bytes += copies.sum::<u64>();
-        let workless_bytes = tenant.workless_bytes;
+        let archived = tenant.jobs.extract_if(..end, |_, _| true).map(|(_, job)| job).collect();
+        tenant.count_workless(archived);
+        let (lineage, floor) = (tenant.lineage.clone(), tenant.floor_record());
         for batches in batches.chunks(MAX_WRITES - 1) {
-            let deletes = batches.iter().map(|&batch| Write::Delete(key::job(name, batch)));
-            let floor = FloorRecord { batch: batches[0] + batches.len() as u64, workless_bytes };
+            let deletes = batches.iter().map(|&batch| Write::Delete(lineage.key(name, batch)));
+            let floor = FloorRecord { batch: batches[0] + batches.len() as u64, ..floor };
             self.commit(deletes.chain([put(key::floor(name), &floor)]).collect());
         }
         if self.is_final(name, self.next_batch(name)) {

@@ -14,7 +14,7 @@ use shardproof_writes::Write;
 
 use super::{Event, Ledger, Tenant, submission::OpenUpload, tenant::conflict};
 use crate::{
-    records::{Cause, JobRecord, KeptRecord, Stage, Statement, UploadRecord, put},
+    records::{Cause, JobRecord, KeptRecord, Stage, Statement, UploadRecord, WitnessRecord, put},
     time::{SECOND, Time},
 };
 
@@ -137,16 +137,35 @@ impl Ledger {
 
     /// For a job whose own run has just proved it. The write belongs in the same commit.
     pub(super) fn keep(&mut self, name: &str, batch: u64, job: &JobRecord) -> Option<Write> {
-        let spanning = &self.tenants.get(name)?.spanning;
-        let is_wanted = spanning.mode != SpanMode::Off && batch >= spanning.next_batch;
-        let kept = witnesses_of(job).filter(|_| is_wanted)?;
+        let kept = witnesses_of(job).filter(|_| self.would_keep(name, batch))?;
         if !self.has_room_to_keep(name, kept.statement, 0) {
             tracing::warn!(tenant = name, batch, "there is no room to keep it for a span");
             return None;
         }
-        let write = put(KeptRecord::key(name, batch), &kept);
+        let write = put(KeptRecord::key(name, self.lineage(name).place(batch)), &kept);
         self.tenant(name).kept.insert(batch, kept);
         Some(write)
+    }
+
+    /// Whether a span could still take this batch, and has none of its witnesses.
+    pub(super) fn would_keep(&self, name: &str, batch: u64) -> bool {
+        self.tenants.get(name).is_some_and(|Tenant { spanning, kept, .. }| {
+            spanning.mode != SpanMode::Off
+                && batch >= spanning.next_batch
+                && !kept.contains_key(&batch)
+        })
+    }
+
+    /// For a batch that has just taken a withdrawn one's proof. Nothing shows that this witness is
+    /// true. If it is not, its span fails, and the batch ends up as a span by itself.
+    pub(super) fn keep_unchanged(&mut self, name: &str, batch: u64, witness: WitnessRecord) {
+        let Ok(job) = self.unarchived(name, batch).cloned() else { return };
+        if job.proof().is_some()
+            && let Some(write) =
+                self.keep(name, batch, &JobRecord { witness: Some(witness), ..job })
+        {
+            self.commit(vec![write]);
+        }
     }
 
     /// `uncounted` is 1 if the batch has yet to come.
@@ -224,7 +243,7 @@ impl Ledger {
 
     pub(super) fn forget_kept(&mut self, name: &str, batch: u64) {
         self.tenant(name).kept.remove(&batch);
-        self.commit(vec![Write::Delete(KeptRecord::key(name, batch))]);
+        self.commit(vec![Write::Delete(KeptRecord::key(name, self.lineage(name).place(batch)))]);
     }
 
     /// A kept witness keeps giving errors. Its batch has a proof, so spans need not wait for it.

@@ -5,6 +5,7 @@ mod calculators;
 mod circuits;
 mod directory;
 mod endings;
+mod generations;
 mod housekeeping;
 mod kept;
 mod litter;
@@ -36,6 +37,7 @@ use shardproof_writes::Write;
 pub use self::quota::Unpaid;
 pub use self::{
     circuits::Circuits,
+    generations::{Archived, Begun, Former},
     kept::Fullness,
     pauses::{Pause, Pauses},
     quota::KeySize,
@@ -199,6 +201,9 @@ impl Ledger {
         for (name, tenant) in &ledger.tenants {
             ledger.live.extend(tenant.live().map(|(run, batch, _)| (run, (name.clone(), batch))));
         }
+        Vec::from_iter(ledger.tenants.keys().cloned())
+            .iter()
+            .for_each(|it| ledger.drop_withdrawn(it));
         ledger.recover_spans();
         ledger
     }

@@ -12,7 +12,11 @@ use shardproof_protocol::Id;
 use shardproof_protocol::api::{ApiError, ErrorCode, spans_of};
 use shardproof_prover::{Cut, CutKey, Price};
 
-use super::{Ledger, spans::is_spans, tenant::Tenant};
+use super::{
+    Ledger,
+    spans::is_spans,
+    tenant::{Tenant, conflict},
+};
 use crate::{
     records::{JobRecord, Statement},
     time::SECOND,
@@ -187,10 +191,16 @@ impl Ledger {
     }
 
     pub(super) fn check_window(&self, tenant: &str, batch: u64) -> Result<(), ApiError> {
-        let next = self.next_batch(tenant);
+        let (first, next) = (self.lineage(tenant).first(), self.next_batch(tenant));
+        if batch < first {
+            return Err(conflict(batch, &format!("is before the tenant's first, {first}")));
+        }
         if batch >= next + WINDOW {
-            let message =
+            let mut message =
                 format!("batch {batch} is too far ahead: supply or skip batch {next} first");
+            if next == first && self.tenants.get(tenant).is_none_or(|it| it.jobs.is_empty()) {
+                message += &format!(", or run `shardproof start --batch {batch}`");
+            }
             return Err(ApiError::new(ErrorCode::QueueFull, message).retry_after(10_000));
         }
         match batch == next || self.unarchived(tenant, batch).is_ok() {

@@ -95,7 +95,8 @@ impl Ledger {
                 false => tenant.next_batch,
             };
             // No batch is in two spans, but an earlier `from` may be taken back.
-            tenant.spanning.next_batch = from.unwrap_or(usual).max(reach.batches);
+            tenant.spanning.next_batch =
+                from.unwrap_or(usual).max(reach.batches).max(tenant.lineage.first());
             tenant.passed_over = 0;
         }
         (tenant.spanning.mode, tenant.spanning.reach) = (mode, Some(reach));
@@ -333,6 +334,17 @@ impl Ledger {
     fn job_of_plan(&self, name: &str, plan: &SpanPlan) -> Option<&JobRecord> {
         let job = self.tenants.get(&spans_of(name))?.jobs.get(&plan.span);
         job.filter(|job| job.states(plan.statement))
+    }
+
+    /// The plan's batches, if this job of `series` is the plan's.
+    pub(super) fn planned_range(
+        &self,
+        series: &str,
+        span: u64,
+        job: &JobRecord,
+    ) -> Option<SpanRange> {
+        let plan = self.plan(owner_of(series)).filter(|_| is_spans(series));
+        plan.filter(|it| it.span == span && job.states(it.statement)).map(SpanPlan::range)
     }
 
     fn record_spanning(&mut self, name: &str) {

@@ -16,8 +16,8 @@ use crate::{
     keys::SliceRef,
     proofs::Proved,
     records::{
-        Cause, FailureRecord, JobRecord, Stage, Statement, Stored, UploadRecord, WitnessRecord,
-        key, put,
+        Cause, FailureRecord, JobRecord, MadeOf, Stage, Statement, Stored, UploadRecord,
+        WitnessRecord, key, put,
     },
     spec::RunSpec,
     time::{SECOND, Time},
@@ -91,6 +91,8 @@ impl From<Option<u64>> for Terms {
 pub struct Prior {
     /// The tenant's [`Ledger::floor`] before the archive was read.
     pub floor: u64,
+    /// Its generation then.
+    pub generation: u64,
     /// The batch's record, if it is archived.
     pub job: Option<JobRecord>,
     /// The statement whose proof was looked for.
@@ -99,6 +101,8 @@ pub struct Prior {
     pub searched: Vec<Stored>,
     /// That first proof.
     pub proof: Option<Proved>,
+    /// Whether all those were of withdrawn jobs, so that the statement is no repeat.
+    pub is_withdrawn: bool,
 }
 
 /// An upload that is ready to become a job.
@@ -171,8 +175,11 @@ impl Ledger {
         // This may be a try from before the cancel that arrives late. Nobody submits its upload then.
         let is_cancelled =
             |job: &JobRecord| matches!(&job.stage, Stage::Failed(f) if f.cause == Cause::Cancelled);
+        // A batch that a rewind has left unchanged takes its proof, but its span needs its witness.
+        let takes_proof_later =
+            is_uncalculated || prior.is_withdrawn && self.would_keep(tenant, batch);
         if !self.unarchived(tenant, batch).is_ok_and(is_cancelled)
-            && self.needs_no_witness(&record, prior, !is_uncalculated)?
+            && self.needs_no_witness(&record, prior, !takes_proof_later)?
         {
             return Ok(None);
         }
@@ -183,7 +190,7 @@ impl Ledger {
         let id = self.fresh_id();
         let spec = self.spec(JobName { tenant: tenant.into(), batch, run: id }, statement, id)?;
         self.commit(vec![put(key::upload(id), &record)]);
-        let will_take_proof = is_uncalculated && prior.proof.is_some();
+        let will_take_proof = takes_proof_later && prior.proof.is_some();
         if !will_take_proof
             && !self.has_twin(tenant, batch, statement)
             && !self.gets_no_run_yet(tenant, batch)
@@ -281,9 +288,14 @@ impl Ledger {
             let is_same = job.witness.as_ref().is_some_and(|witness| witness.digest == digest);
             job.states(statement)
                 && !is_spans(tenant)
-                && (is_same || inputs.is_some() && job.inputs == inputs)
+                && (is_same || inputs.is_some_and(|it| job.made_of == MadeOf::Inputs(it)))
                 && !matches!(&job.stage, Stage::Failed(f) if f.cause == Cause::WitnessLost)
         };
+        let manifest = witness.as_ref().ok().map(|(_, manifest)| manifest.clone());
+        let sent = WitnessRecord { digest, upload: id, manifest };
+        if is_known && prior.is_withdrawn {
+            self.keep_unchanged(tenant, batch, sent.clone());
+        }
         if is_known || failed.as_ref().is_some_and(is_repeated) {
             self.abandon(id);
             return Ok(batch);
@@ -291,12 +303,11 @@ impl Ledger {
         // An earlier version may have opened it.
         self.check_price(tenant, statement)?;
 
-        self.note_repeat(tenant, batch, !prior.searched.is_empty());
+        self.note_repeat(tenant, batch, !prior.searched.is_empty() && !prior.is_withdrawn);
         let writes = vec![Write::Delete(key::upload(id))];
         let mut job = JobRecord::blank(Some(statement), self.now, allowance);
-        (job.runs, job.inputs) = (failed.map_or(0, |job| job.runs), inputs);
-        let manifest = witness.as_ref().ok().map(|(_, manifest)| manifest.clone());
-        job.witness = Some(WitnessRecord { digest, upload: id, manifest });
+        (job.runs, job.witness) = (failed.map_or(0, |job| job.runs), Some(sent));
+        job.made_of = inputs.map_or(MadeOf::Unknown, MadeOf::Inputs);
         let slices = witness.iter().flat_map(|(slices, _)| (0..).zip(slices));
         slices.clone().for_each(|(number, slice)| self.slice_stored(id, number, *slice));
         let OpenUpload { slices: early, tab, names_run, has_stopped, .. } =
@@ -337,6 +348,9 @@ impl Ledger {
     ) -> Result<bool, ApiError> {
         let UploadRecord { ref tenant, batch, statement, allowance, .. } = *upload;
         self.check_window(tenant, batch)?;
+        if prior.generation != self.lineage(tenant).current() {
+            return Err(moved_on());
+        }
         let known = match batch < self.floor(tenant) {
             true => Some(prior.job.as_ref().ok_or_else(moved_on)?),
             false => self.tenant(tenant).jobs.get(&batch),
@@ -367,7 +381,11 @@ impl Ledger {
     ) -> Result<Option<&'a Proved>, ApiError> {
         // After the search a batch may have been proved, archived, or given another statement.
         let is_stale = self.floor(tenant) != prior.floor
-            || self.stored_proofs(tenant, statement).iter().any(|s| !prior.searched.contains(s));
+            || self.lineage(tenant).current() != prior.generation
+            || self
+                .stored_proofs(tenant, statement)
+                .iter()
+                .any(|it| !prior.searched.contains(&it.proof));
         match &prior.proof {
             Some(proof) if proof.statement() == statement => Ok(Some(proof)),
             None if !is_stale && prior.statement.is_none_or(|sought| sought == statement) => {

@@ -1,7 +1,7 @@
 //! One tenant's batches, and the order in which they are published.
 //!
 //! Publication writes nothing. Proofs and skips are final, so the published batches are simply
-//! the unbroken run of final ones from zero.
+//! the unbroken run of final ones from the first.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -14,11 +14,14 @@ use shardproof_protocol::{
 use super::KeySize;
 use crate::{
     records::{
-        CalculatorRecord, CircuitLife, Cut, JobRecord, KeptRecord, Resent, SpanningRecord,
-        Statement, TenantRecords,
+        CalculatorRecord, CircuitLife, Cut, FloorRecord, JobRecord, KeptRecord, Lineage, Place,
+        Resent, SpanningRecord, Statement, TenantRecords, encode,
     },
     time::Time,
 };
+
+/// No blob takes less than a block of a disk.
+const LEAST_BLOB_BYTES: u64 = 4 << 10;
 
 #[derive(Clone, Default)]
 pub struct Tenant {
@@ -33,8 +36,15 @@ pub struct Tenant {
     pub calculators: BTreeMap<Digest, CalculatorRecord>,
     /// The folder of the calculator that is being stored.
     pub arriving_calculator: Option<Id>,
+    pub lineage: Lineage,
+    /// This term has found the generations up to this one in the archive, or has put them there.
+    pub archived_generation: u64,
     pub jobs: BTreeMap<u64, JobRecord>,
+    /// Those that a rewind has withdrawn. Between steps they are final, and wait for the archive.
+    pub withdrawn: BTreeMap<Place, JobRecord>,
     pub kept: BTreeMap<u64, KeptRecord>,
+    /// Between steps there are none.
+    pub withdrawn_kept: Vec<Place>,
     pub spanning: SpanningRecord,
     pub resent: Resent,
     /// No span can cover the batches from the spans' next up to this one. Each term finds that anew.
@@ -59,12 +69,16 @@ impl Tenant {
             retired,
             lives,
             calculators,
+            lineage,
             mut jobs,
+            withdrawn,
             kept,
+            withdrawn_kept,
             spanning,
             resent,
             floor,
             workless_bytes,
+            floor_generation: _,
             time_left,
             unreadable,
         } = records;
@@ -84,8 +98,12 @@ impl Tenant {
             unfinished_circuits: BTreeMap::new(),
             calculators,
             arriving_calculator: None,
+            lineage,
+            archived_generation: 0,
             jobs,
+            withdrawn,
             kept,
+            withdrawn_kept,
             spanning,
             resent,
             passed_over: 0,
@@ -108,6 +126,18 @@ impl Tenant {
         {
             self.next_batch += 1;
         }
+    }
+
+    /// These jobs have gone to the archive.
+    pub fn count_workless(&mut self, jobs: Vec<JobRecord>) {
+        let workless = jobs.iter().filter(|job| job.took_no_work());
+        let copies = workless.map(|job| 2 * LEAST_BLOB_BYTES.max(encode(job).len() as u64));
+        self.workless_bytes += copies.sum::<u64>();
+    }
+
+    pub fn floor_record(&self) -> FloorRecord {
+        let generation = self.lineage.current();
+        FloorRecord { batch: self.floor, workless_bytes: self.workless_bytes, generation }
     }
 
     /// The circuits that are not retired.

@@ -4,7 +4,7 @@ use shardproof_protocol::api::{ApiError, ErrorCode, JobState, JobStatus, Overvie
 
 use super::{Ledger, tenant::conflict};
 use crate::{
-    records::{JobRecord, Lookup, Stage, Statement, Stored},
+    records::{JobRecord, Lookup, Stage, Statement, StatementRecord, Stored},
     time::MILLISECOND,
 };
 
@@ -31,6 +31,7 @@ pub fn status_of(tenant: &str, batch: u64, job: &JobRecord, next_batch: u64) -> 
         unreadable: None,
         failure: if let Stage::Failed(failure) = &job.stage { Some(failure.into()) } else { None },
         span: if let Stage::Spanned(span) = job.stage { Some(span) } else { None },
+        batches: job.batches(),
         tries: job.runs,
         attempts: job.effort.attempts,
         barriers_passed: job.effort.barriers_passed,
@@ -64,12 +65,21 @@ impl Ledger {
     }
 
     pub(super) fn unarchived(&self, tenant: &str, batch: u64) -> Result<&JobRecord, ApiError> {
-        if batch < self.floor(tenant) {
+        if self.is_archived(tenant, batch) {
             return Err(conflict(batch, "is final, and archived"));
         }
         self.tenants.get(tenant).and_then(|tenant| tenant.jobs.get(&batch)).ok_or_else(|| {
-            ApiError::new(ErrorCode::NotFound, format!("batch {batch} was never submitted"))
+            let why = match self.lineage(tenant).withdrawal(0, batch) {
+                Some(_) => "has not been submitted since a rewind",
+                None => "was never submitted",
+            };
+            ApiError::new(ErrorCode::NotFound, format!("batch {batch} {why}"))
         })
+    }
+
+    /// Whether only the archive has the batch.
+    pub fn is_archived(&self, tenant: &str, batch: u64) -> bool {
+        self.tenants.get(tenant).is_some_and(|it| (it.lineage.first()..it.floor).contains(&batch))
     }
 
     pub(super) fn status(&self, tenant: &str, batch: u64, job: &JobRecord) -> JobStatus {
@@ -101,7 +111,7 @@ impl Ledger {
         tenant: &str,
         batch: u64,
     ) -> Result<Lookup<(JobStatus, Option<Stored>)>, ApiError> {
-        if batch < self.floor(tenant) {
+        if self.is_archived(tenant, batch) {
             return Ok(Lookup::Archived(batch));
         }
         let job = self.unarchived(tenant, batch)?;
@@ -115,14 +125,20 @@ impl Ledger {
         let room = limit.saturating_sub(tenant.unpublished().count()) as u64;
         let from = from.unwrap_or(tenant.next_batch.saturating_sub(room).max(tenant.floor));
         let here = tenant.jobs.range(from..).map(|(&batch, job)| self.status(name, batch, job));
-        let archived = (from..tenant.floor).map(Lookup::Archived);
+        let archived = (from.max(tenant.lineage.first())..tenant.floor).map(Lookup::Archived);
         archived.chain(here.map(Lookup::Here)).take(limit).collect()
     }
 
-    /// What the batches that are not archived hold as proofs of this statement.
-    pub fn stored_proofs(&self, tenant: &str, statement: Statement) -> Vec<Stored> {
-        let jobs = self.tenants.get(tenant).into_iter().flat_map(|tenant| tenant.jobs.values());
-        jobs.filter(|job| job.states(statement)).filter_map(JobRecord::proof).cloned().collect()
+    /// What the jobs that are not archived hold as proofs of this statement, withdrawn or not.
+    pub fn stored_proofs(&self, name: &str, statement: Statement) -> Vec<StatementRecord> {
+        let Some(tenant) = self.tenants.get(name) else { return Vec::new() };
+        let withdrawn = tenant.withdrawn.iter().map(|(&place, job)| (place, job));
+        let standing = tenant.jobs.iter().map(|(&batch, job)| (tenant.lineage.place(batch), job));
+        let own = withdrawn.chain(standing).filter(|(_, job)| job.states(statement));
+        let record = |(place, job): (_, &JobRecord)| {
+            Some(StatementRecord { proof: job.proof()?.clone(), place: Some(place) })
+        };
+        own.filter_map(record).collect()
     }
 
     /// Its part of the counts that an operator is shown.

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use shardproof_circuit::Digest;
 use shardproof_protocol::{
     Id,
-    api::{Failure, FailureCode},
+    api::{Failure, FailureCode, SpanRange},
 };
 use shardproof_prover::Scheme;
 use shardproof_verifier::Fr;
@@ -215,20 +215,41 @@ pub struct JobRecord {
     pub deadline: Time,
     /// When its latest run ended.
     pub finished_at: Option<Time>,
-    /// The digest of the calculator and the inputs of a stated batch. It tells a repeated call,
-    /// since workers may have given any true witness, in any encoding.
-    #[serde(deserialize_with = "none_at_the_end", skip_serializing_if = "Option::is_none")]
-    pub inputs: Option<Digest>,
+    /// What its witnesses were made of.
+    #[serde(deserialize_with = "none_at_the_end", skip_serializing_if = "MadeOf::is_unknown")]
+    pub made_of: MadeOf,
 }
 
-/// How far a tenant's batches are archived. A restore may write only the number.
-#[derive(Serialize, Deserialize)]
+/// Formats before 10 have an optional digest here, which is stored as the first two are.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum MadeOf {
+    /// Its tenant sent them, or it is a span of an earlier format.
+    #[default]
+    Unknown,
+    /// The digest of the calculator and the inputs of a stated batch. It tells a repeated call,
+    /// since workers may have given any true witness, in any encoding.
+    Inputs(Digest),
+    /// The batches of a span.
+    Batches(SpanRange),
+}
+
+impl MadeOf {
+    fn is_unknown(&self) -> bool {
+        *self == Self::Unknown
+    }
+}
+
+/// How far a tenant's batches are archived. An earlier restore may have written only the number.
+#[derive(Default, Serialize, Deserialize)]
 pub struct FloorRecord {
     /// The first that is not.
     pub batch: u64,
     /// What the archive holds for those that [took no work](JobRecord::took_no_work).
     #[serde(deserialize_with = "none_at_the_end")]
     pub workless_bytes: u64,
+    /// The one in which it was written. A later one may have moved the floor.
+    #[serde(deserialize_with = "none_at_the_end")]
+    pub generation: u64,
 }
 
 impl JobRecord {
@@ -245,7 +266,7 @@ impl JobRecord {
             allowance,
             deadline: now + allowance,
             finished_at: None,
-            inputs: None,
+            made_of: MadeOf::Unknown,
         }
     }
 
@@ -274,6 +295,11 @@ impl JobRecord {
         if let Stage::Proved(proof) = &self.stage { Some(proof) } else { None }
     }
 
+    /// The batches that it covers, if it is a span that says so.
+    pub fn batches(&self) -> Option<SpanRange> {
+        if let MadeOf::Batches(range) = self.made_of { Some(range) } else { None }
+    }
+
     /// Whether this is its statement.
     pub fn states(&self, statement: Statement) -> bool {
         self.statement == Some(statement)
@@ -295,6 +321,15 @@ mod tests {
         assert_eq!(Statement::new(Digest([7; 32]), 2, &[]).digest, Digest::of(&several));
         let many = [&b"shardproof statement w"[..], &[7; 32], &[1, 2]].concat();
         assert_eq!(Statement::new(Digest([7; 32]), 258, &[]).digest, Digest::of(&many));
+    }
+
+    #[test]
+    fn the_inputs_of_a_job_are_stored_as_before_spans_had_their_batches() {
+        let (job, inputs) = (JobRecord::blank(None, 1, 2), Digest([7; 32]));
+        let earlier = postcard::to_stdvec(&(&job, Some(inputs))).unwrap();
+        let read: JobRecord = postcard::from_bytes(&earlier).unwrap();
+        assert_eq!(read.made_of, MadeOf::Inputs(inputs));
+        assert_eq!(postcard::to_stdvec(&read).unwrap(), earlier);
     }
 
     #[test]

@@ -3,14 +3,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::bail;
+use anyhow::{Context, bail, ensure};
 use shardproof_circuit::Digest;
-use shardproof_protocol::{Address, Id};
+use shardproof_protocol::{Address, Id, api::spans_of};
 use shardproof_writes::REBUILT;
 
 use super::{
     CalculatorRecord, CircuitLife, Convict, Cut, DoubtRecord, EntryRecord, FeedHead, FloorRecord,
-    JobRecord, Journal, KeptRecord, Resent, SpanningRecord, Stored, UploadRecord, Verdicts, decode,
+    GenerationRecord, JobRecord, Journal, KeptRecord, Lineage, Place, Resent, SpanningRecord,
+    Stored, UploadRecord, Verdicts, decode,
 };
 use crate::time::Time;
 
@@ -25,10 +26,16 @@ pub struct TenantRecords {
     pub lives: BTreeMap<Digest, CircuitLife>,
     /// By circuit.
     pub calculators: BTreeMap<Digest, CalculatorRecord>,
+    /// The numbers below are those of the latest.
+    pub lineage: Lineage,
     /// By batch, from `floor` on.
     pub jobs: BTreeMap<u64, JobRecord>,
+    /// Those that a rewind has withdrawn, and that have yet to be archived or ended.
+    pub withdrawn: BTreeMap<Place, JobRecord>,
     /// By batch.
     pub kept: BTreeMap<u64, KeptRecord>,
+    /// The withdrawn batches whose kept witnesses are still on record.
+    pub withdrawn_kept: Vec<Place>,
     /// The default, if it has never asked for spans.
     pub spanning: SpanningRecord,
     /// Empty, unless it had asked for spans before a restore.
@@ -37,10 +44,43 @@ pub struct TenantRecords {
     pub floor: u64,
     /// As in a [`FloorRecord`].
     pub workless_bytes: u64,
+    /// Likewise.
+    pub(crate) floor_generation: u64,
     /// For live runs, as last noted.
     pub time_left: BTreeMap<Id, Time>,
     /// A key of this tenant's that cannot be read. Any batch might then be anything, so `jobs` is empty.
     pub unreadable: Option<String>,
+}
+
+impl TenantRecords {
+    /// Its floor's record sorts before its generations', and all that has a place sorts after them.
+    fn add_generation(&mut self, number: u64, record: GenerationRecord, is_of_spans: bool) {
+        self.lineage.push(number, record, is_of_spans);
+        self.spanning.follow(&self.lineage);
+        if number > self.floor_generation {
+            self.floor = self.lineage.clamp(number, self.floor);
+        }
+    }
+
+    /// From the last part of a key. Without its generation, withdrawn jobs would pass for standing ones.
+    fn place(&self, name: &str) -> anyhow::Result<Place> {
+        let place = Place::parse(name).context("its key has no number")?;
+        ensure!(place.generation <= self.lineage.current(), "its generation has no record");
+        Ok(place)
+    }
+
+    /// The jobs that are here, the standing ones first.
+    pub fn places(&self) -> impl Iterator<Item = (Place, &JobRecord)> {
+        let standing = self.jobs.iter().map(|(&batch, job)| (self.lineage.place(batch), job));
+        standing.chain(self.withdrawn.iter().map(|(&place, job)| (place, job)))
+    }
+
+    /// Those that the archive must have, in the same order.
+    pub fn archived(&self) -> impl Iterator<Item = Place> {
+        let is_here = |it: &Place| self.withdrawn.get(it).is_some_and(JobRecord::is_final);
+        let standing = (self.lineage.first()..self.floor).map(|batch| self.lineage.place(batch));
+        standing.chain(self.lineage.withdrawn().filter(move |it| !is_here(it)))
+    }
 }
 
 /// The cells and their tenants.
@@ -136,10 +176,18 @@ impl Records {
             let Err(error) = records.add(key, value) else { continue };
             let error = error.context(format!("cannot read the record {key}"));
             records.unreadable += 1;
-            records.may_name_blobs |=
-                ["calculator/", "circuit/", "floor/", "job/", "kept/", "retired/", "run/"]
-                    .iter()
-                    .any(|kind| key.starts_with(kind));
+            records.may_name_blobs |= [
+                "calculator/",
+                "circuit/",
+                "floor/",
+                "generation/",
+                "job/",
+                "kept/",
+                "retired/",
+                "run/",
+            ]
+            .iter()
+            .any(|kind| key.starts_with(kind));
             if !records.set_aside(key, has_receipts) {
                 return Err(error);
             }
@@ -148,7 +196,7 @@ impl Records {
         for tenant in
             records.ledger.tenants.values_mut().filter(|tenant| tenant.unreadable.is_some())
         {
-            tenant.jobs.clear();
+            (tenant.jobs, tenant.withdrawn, tenant.withdrawn_kept) = <_>::default();
         }
         if let Some((&last, _)) =
             records.proving.receipts.range(records.proving.feed.count..).next_back()
@@ -163,6 +211,11 @@ impl Records {
         match key.split('/').collect::<Vec<_>>()[..] {
             ["circuit" | "retired" | "job" | "floor", tenant, ..] => {
                 self.tenant(tenant).unreadable = Some(key.into())
+            }
+            ["generation", tenant, _] => {
+                for name in [tenant, &spans_of(tenant)] {
+                    self.tenant(name).unreadable = Some(key.into());
+                }
             }
             // It keeps its place. Going on from a shorter journal would be a rewind with no verdict.
             ["entry", run, number] => {
@@ -208,18 +261,41 @@ impl Records {
             ["calculator", tenant, id] => {
                 self.tenant(tenant).calculators.insert(id.parse()?, decode(value)?);
             }
-            ["job", tenant, batch] => {
-                self.tenant(tenant).jobs.insert(batch.parse()?, decode(value)?);
+            ["generation", tenant, number] => {
+                let (number, record): (_, GenerationRecord) = (number.parse()?, decode(value)?);
+                self.tenant(tenant).add_generation(number, record.clone(), false);
+                self.tenant(&spans_of(tenant)).add_generation(number, record, true);
             }
-            ["kept", tenant, batch] => {
-                self.tenant(tenant).kept.insert(batch.parse()?, decode(value)?);
+            ["job", tenant, name] => {
+                let tenant = self.tenant(tenant);
+                let (place, job) = (tenant.place(name)?, decode(value)?);
+                match tenant.lineage.stands(place) {
+                    true => tenant.jobs.insert(place.batch, job),
+                    false => tenant.withdrawn.insert(place, job),
+                };
             }
-            ["spanning", tenant] => self.tenant(tenant).spanning = decode(value)?,
+            ["kept", tenant, name] => {
+                let tenant = self.tenant(tenant);
+                match tenant.place(name)? {
+                    place if tenant.lineage.stands(place) => {
+                        tenant.kept.insert(place.batch, decode(value)?);
+                    }
+                    place => tenant.withdrawn_kept.push(place),
+                }
+            }
+            ["spanning", tenant] => {
+                let tenant = self.tenant(tenant);
+                tenant.spanning = decode(value)?;
+                tenant.spanning.follow(&tenant.lineage);
+            }
             ["resent", tenant] => self.tenant(tenant).resent = decode(value)?,
             ["floor", tenant] => {
                 let tenant = self.tenant(tenant);
-                FloorRecord { batch: tenant.floor, workless_bytes: tenant.workless_bytes } =
-                    decode(value)?;
+                FloorRecord {
+                    batch: tenant.floor,
+                    workless_bytes: tenant.workless_bytes,
+                    generation: tenant.floor_generation,
+                } = decode(value)?;
             }
             ["time-left", tenant] => self.tenant(tenant).time_left = decode(value)?,
             // Keys come in order, so the latest stays.

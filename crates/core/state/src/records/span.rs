@@ -10,7 +10,7 @@ use shardproof_protocol::{
 };
 use shardproof_writes::Write;
 
-use super::{Statement, Stored, TenantRecords, put, receipt::none_at_the_end};
+use super::{Lineage, Place, Statement, Stored, TenantRecords, put, receipt::none_at_the_end};
 use crate::time::Time;
 
 /// The witnesses of a batch, for its span. It is recorded once the batch has its own proof, since
@@ -29,8 +29,8 @@ pub struct KeptRecord {
 
 impl KeptRecord {
     /// Its key in the metadata store.
-    pub fn key(tenant: &str, batch: u64) -> String {
-        format!("kept/{tenant}/{batch:020}")
+    pub fn key(tenant: &str, place: Place) -> String {
+        place.after(format!("kept/{tenant}/{:020}", place.batch))
     }
 }
 
@@ -78,12 +78,15 @@ pub struct SpanningRecord {
     /// Of the latest span, unless that is skipped.
     pub plan: Option<SpanPlan>,
     /// Format 8 has none. Read it through [`Self::reach`].
-    #[serde(deserialize_with = "none_at_the_end", skip_serializing_if = "Option::is_none")]
+    #[serde(deserialize_with = "none_at_the_end")]
     pub reach: Option<Reach>,
     /// The batches that a span could take, and that repeat the statement of an archived one.
     /// There are none unless the record has its reach.
-    #[serde(deserialize_with = "none_at_the_end", skip_serializing_if = "BTreeSet::is_empty")]
+    #[serde(deserialize_with = "none_at_the_end")]
     pub repeats: BTreeSet<u64>,
+    /// The one whose batches and spans these numbers mean.
+    #[serde(deserialize_with = "none_at_the_end")]
+    pub generation: u64,
 }
 
 impl SpanningRecord {
@@ -101,7 +104,23 @@ impl SpanningRecord {
 
     /// Whether spans have ever been on.
     pub fn has_begun(&self) -> bool {
-        *self != Self::default()
+        *self != Self { generation: self.generation, ..Self::default() }
+    }
+
+    /// Forgets what each later generation has withdrawn.
+    pub(crate) fn follow(&mut self, lineage: &Lineage) {
+        for (number, record) in lineage.after(self.generation) {
+            self.generation = number;
+            if !self.has_begun() {
+                continue;
+            }
+            let (reach, spans) = (self.reach(), record.spans.from);
+            let batches = record.covered;
+            self.reach = Some(if reach.spans > spans { Reach { spans, batches } } else { reach });
+            self.next_batch = self.next_batch.min(record.resumed).max(record.first_batch);
+            self.plan.take_if(|plan| plan.range().last >= record.batches.from);
+            self.repeats.split_off(&record.batches.from);
+        }
     }
 
     /// Its key in the metadata store.

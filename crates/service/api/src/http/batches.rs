@@ -1,11 +1,13 @@
 //! Following and steering jobs, and fetching proofs.
 
+use std::sync::OnceLock;
+
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use axum::http::{HeaderMap, HeaderValue};
 use futures::{StreamExt, stream};
 use serde::Deserialize;
-use shardproof_coordinator::Leader;
+use shardproof_coordinator::{Leader, records::Lineage};
 use shardproof_protocol::api::{
     ApiError, ErrorCode, JobList, JobState, JobStatus, ProofPage, PublishedProof, SEEN, Seen,
     Timeline,
@@ -17,6 +19,7 @@ use super::auth::{Tenant, Viewed, Whose};
 use super::{
     Api,
     error::{Answer, refuse},
+    generations::Named,
     poll::Wait,
 };
 
@@ -80,23 +83,38 @@ async fn get_batch(
     ))
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct Former {
+    /// Fetch the proof that the number had in this generation, even if a rewind has withdrawn it.
+    generation: Option<u64>,
+}
+
 /// Fetch a batch's proof
 ///
 /// It gives `not_published` until the batch is proved and all earlier ones are published or
 /// skipped.
 #[utoipa::path(get, path = "/v1/batches/{batch}/proof", tag = "proofs",
-    params(("batch" = u64, Path), Wait, Whose),
+    params(("batch" = u64, Path), Former, Wait, Whose),
     responses((status = OK, body = PublishedProof, description = "A verified proof")))]
 async fn get_proof(
     State(api): State<Api>,
     Viewed(tenant): Viewed,
     Path(batch): Path<u64>,
+    Query(Former { generation }): Query<Former>,
     Query(wait): Query<Wait>,
 ) -> Answer<Json<PublishedProof>> {
     let leader = api.node.leader()?;
     let is_final = |read: &_| !matches!(read, Err(ApiError { code: ErrorCode::NotPublished, .. }));
     let allowance = api.intake.allowances.of(&tenant);
-    let read = || allowance.read_large(leader.proof(&tenant, batch));
+    let read = || {
+        allowance.read_large(async {
+            match generation {
+                Some(generation) => leader.proof_in(&tenant, generation, batch).await,
+                None => leader.proof(&tenant, batch).await,
+            }
+        })
+    };
     Ok(Json(wait.until(leader.changes(&tenant).await?, read, is_final).await?))
 }
 
@@ -109,7 +127,8 @@ struct Start {
 
 /// Fetch published proofs in order
 #[utoipa::path(get, path = "/v1/proofs", tag = "proofs", params(Start, Wait, Whose),
-    responses((status = OK, body = ProofPage, description = "Final when `next` is past `from`")))]
+    responses((status = OK, body = ProofPage,
+        description = "Final when `next` is past `from`, or `history` changes")))]
 async fn list_proofs(
     State(api): State<Api>,
     Viewed(tenant): Viewed,
@@ -117,9 +136,14 @@ async fn list_proofs(
     Query(wait): Query<Wait>,
 ) -> Answer<Json<ProofPage>> {
     let leader = api.node.leader()?;
-    let is_final =
-        |page: &Result<ProofPage, _>| page.as_ref().map_or(true, |page| page.next > from);
-    let read = || proof_page(&api, &leader, &tenant, from);
+    let first_history = OnceLock::new();
+    let is_final = |page: &Result<ProofPage, _>| {
+        let has_forked =
+            |page: &ProofPage| *first_history.get_or_init(|| page.history) != page.history;
+        page.as_ref().map_or(true, |page| page.next > from || has_forked(page))
+    };
+    let read =
+        || leader.in_one_generation(&tenant, |it| proof_page(&api, &leader, &tenant, it, from));
     Ok(Json(wait.until(leader.changes(&tenant).await?, read, is_final).await?))
 }
 
@@ -127,15 +151,21 @@ async fn proof_page(
     api: &Api,
     leader: &Leader,
     tenant: &str,
+    lineage: Lineage,
     from: u64,
 ) -> Result<ProofPage, ApiError> {
+    let history = Some(leader.history(&lineage).await?);
+    if from < lineage.first() {
+        let next = leader.lineage(tenant).await?.first();
+        return Ok(ProofPage { proofs: Vec::new(), next, history });
+    }
     let JobList { next_batch, mut jobs } =
         leader.marked_jobs(tenant, Some(from), PROOFS_A_PAGE).await?.0;
     jobs.retain(|job| job.batch < next_batch);
     let published = jobs.iter().filter(|job| job.state == JobState::Published);
     let published: Vec<_> = published.map(|job| job.batch).collect();
-    let (next, history) = (jobs.last().map_or(from, |job| job.batch + 1), leader.history().await?);
-    let mut page = ProofPage { proofs: Vec::new(), next, history: Some(history) };
+    let next = jobs.last().map_or(from, |job| job.batch + 1);
+    let mut page = ProofPage { proofs: Vec::new(), next, history };
     let read = async {
         let proofs = stream::iter(published)
             .map(|batch| async move { (batch, leader.proof(tenant, batch).await) });
@@ -188,15 +218,17 @@ async fn get_seen(
 ///
 /// It counts as failed, and holds later batches until it is proved or skipped.
 #[utoipa::path(post, path = "/v1/batches/{batch}/cancel", tag = "jobs",
-    params(("batch" = u64, Path)),
+    params(("batch" = u64, Path), Named),
     responses((status = OK, body = JobStatus, description = "Cancelled")))]
 async fn cancel(
     State(api): State<Api>,
     Tenant(tenant): Tenant,
     Path(batch): Path<u64>,
+    Named(generation): Named,
     headers: HeaderMap,
 ) -> Answer<Json<JobStatus>> {
-    Ok(Json(api.node.leader()?.cancel(&tenant, batch, seen(&headers)?).await?))
+    let leader = api.node.leader()?.naming(generation);
+    Ok(Json(leader.cancel(&tenant, batch, seen(&headers)?).await?))
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -208,29 +240,33 @@ struct Again {
 
 /// Start a new run of a failed batch, with the witness that it has
 #[utoipa::path(post, path = "/v1/batches/{batch}/retry", tag = "jobs",
-    params(("batch" = u64, Path), Again),
+    params(("batch" = u64, Path), Again, Named),
     responses((status = OK, body = JobStatus, description = "Started")))]
 async fn retry(
     State(api): State<Api>,
     Tenant(tenant): Tenant,
     Path(batch): Path<u64>,
     Query(Again { deadline_s }): Query<Again>,
+    Named(generation): Named,
     headers: HeaderMap,
 ) -> Answer<Json<JobStatus>> {
-    Ok(Json(api.node.leader()?.retry_within(&tenant, batch, seen(&headers)?, deadline_s).await?))
+    let leader = api.node.leader()?.naming(generation);
+    Ok(Json(leader.retry_within(&tenant, batch, seen(&headers)?, deadline_s).await?))
 }
 
 /// Give a batch up for good, so that later ones can be published
 #[utoipa::path(post, path = "/v1/batches/{batch}/skip", tag = "jobs",
-    params(("batch" = u64, Path)),
+    params(("batch" = u64, Path), Named),
     responses((status = OK, body = JobStatus, description = "Skipped")))]
 async fn skip(
     State(api): State<Api>,
     Tenant(tenant): Tenant,
     Path(batch): Path<u64>,
+    Named(generation): Named,
     headers: HeaderMap,
 ) -> Answer<Json<JobStatus>> {
-    Ok(Json(api.node.leader()?.skip(&tenant, batch, seen(&headers)?).await?))
+    let leader = api.node.leader()?.naming(generation);
+    Ok(Json(leader.skip(&tenant, batch, seen(&headers)?).await?))
 }
 
 fn seen(headers: &HeaderMap) -> Answer<Option<Seen>> {

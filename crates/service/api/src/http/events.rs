@@ -9,9 +9,9 @@ use axum::extract::{Query, State};
 use axum::http::HeaderMap;
 use axum::response::IntoResponse;
 use axum::response::sse::{Event, KeepAlive, Sse};
-use futures::{StreamExt, stream};
+use futures::{StreamExt, future::try_join, stream};
 use serde::Deserialize;
-use shardproof_coordinator::Leader;
+use shardproof_coordinator::{Leader, records::Lineage};
 use shardproof_protocol::api::{ApiError, ErrorCode, JobList, JobState, JobStatus};
 use tokio::sync::watch;
 use utoipa::IntoParams;
@@ -41,7 +41,7 @@ struct Start {
 /// Each event is named `job`, and its data is a JobStatus. Batches are reported as published or
 /// skipped once each, and in order. The stream ends when the leader changes, or before a batch that
 /// cannot be read, with a comment that says why. Reconnect with `Last-Event-ID`. That is refused if
-/// the batch still cannot be read, and as `forked` if the service has been restored since.
+/// the batch still cannot be read, and as `forked` after a restore or a rewind.
 #[utoipa::path(get, path = "/v1/events", tag = "jobs", params(Start, Whose),
     responses((status = OK, body = String, content_type = "text/event-stream",
         description = "Server-sent events")))]
@@ -53,8 +53,7 @@ async fn follow_jobs(
 ) -> Answer<impl IntoResponse> {
     let leader = api.node.leader()?;
     let changes = leader.changes(&tenant).await?;
-    let history = leader.history().await?;
-    let suffix = if history == leader.deployment { String::new() } else { format!("@{history}") };
+    let suffix = suffix(&leader, leader.lineage(&tenant).await?).await?;
     let last = headers.get("last-event-id").and_then(|id| id.to_str().ok());
     let resumed = last.filter(|id| !id.is_empty()).map(|id| resume(id, &suffix)).transpose()?;
     let from = resumed.or(from).unwrap_or(leader.jobs(&tenant, None, 1).await?.next_batch);
@@ -97,13 +96,24 @@ fn unread(
     }))
 }
 
+/// What the ids of the tenant's events end in: after a restore or a rewind, the history.
+async fn suffix(leader: &Leader, lineage: Lineage) -> Result<String, ApiError> {
+    let history = leader.history(&lineage).await?;
+    Ok(if history == leader.deployment { String::new() } else { format!("@{history}") })
+}
+
+fn forked() -> ApiError {
+    let why = "the service was restored or the tenant has rewound, so batch numbers may be used \
+               again: start over with `from`";
+    ApiError::new(ErrorCode::Forked, why)
+}
+
 /// The batch that an id names, if it is of this history.
 fn resume(id: &str, suffix: &str) -> Answer<u64> {
     let (batch, theirs) = id.split_at(id.find('@').unwrap_or(id.len()));
     let unknown = |_| refuse(ErrorCode::BadRequest, "Last-Event-ID is not the id of an event");
     let batch = batch.parse().map_err(unknown)?;
-    let why = "the service was restored, and may use batch numbers again: start over with `from`";
-    (theirs == suffix).then_some(batch).ok_or_else(|| refuse(ErrorCode::Forked, why))
+    Ok((theirs == suffix).then_some(batch).ok_or_else(forked)?)
 }
 
 struct Follower {
@@ -112,7 +122,7 @@ struct Follower {
     changes: watch::Receiver<()>,
     /// Every batch before this has had its last event.
     from: u64,
-    /// What its ids end in: after a restore, the history.
+    /// What its ids end in.
     suffix: String,
     /// The state and run of each later batch, as last reported.
     reported: BTreeMap<u64, (JobState, u32)>,
@@ -132,8 +142,15 @@ impl Follower {
     }
 
     async fn news(&mut self) -> Result<Vec<(Event, JobStatus)>, ApiError> {
-        let (JobList { next_batch, jobs }, is_whole) =
-            self.leader.marked_jobs(&self.tenant, Some(self.from), MAX_JOBS).await?;
+        let (leader, tenant) = (&self.leader, &self.tenant);
+        let read = |lineage| {
+            try_join(leader.marked_jobs(tenant, Some(self.from), MAX_JOBS), suffix(leader, lineage))
+        };
+        let ((JobList { next_batch, jobs }, is_whole), suffix) =
+            leader.in_one_generation(tenant, read).await?;
+        if suffix != self.suffix {
+            return Err(forked());
+        }
         if jobs.is_empty() {
             return is_whole.map(|()| Vec::new());
         }

@@ -9,6 +9,7 @@ use shardproof_protocol::api::{CalculatorInfo, JobStatus};
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 use super::body::{Binary, JsonBody, JsonText};
+use super::generations::Named;
 use super::pacing::PacedTenant;
 use super::{Api, auth::Tenant, error::Answer, seen::Moment, uploads::Batch};
 use crate::intake::Incoming;
@@ -73,7 +74,7 @@ async fn get_calculator_file(
 /// `input.json`, or one such object by itself. The leader runs the circuit's calculator on each.
 /// The answer is the acknowledgement: the job and its witnesses are durable. Wrong inputs give a failed job.
 #[utoipa::path(put, path = "/v1/batches/{batch}/inputs", tag = "submitting",
-    params(("batch" = u64, Path), Batch),
+    params(("batch" = u64, Path), Batch, Named),
     request_body(content = Vec<Object>, content_type = "application/json"),
     responses((status = OK, body = JobStatus, description = "Acknowledged")))]
 async fn submit_inputs(
@@ -81,10 +82,14 @@ async fn submit_inputs(
     PacedTenant(tenant): PacedTenant,
     Path(batch): Path<u64>,
     Query(Batch { circuit, deadline_s }): Query<Batch>,
+    Named(generation): Named,
     JsonText(json, memory): JsonText,
 ) -> Answer<Json<JobStatus>> {
+    let leader = api.node.leader()?.naming(generation);
     Ok(Json(
-        api.intake.submit_inputs(tenant, batch, circuit, deadline_s, None, (json, memory)).await?,
+        api.intake
+            .submit_inputs((leader, tenant), batch, circuit, deadline_s, None, (json, memory))
+            .await?,
     ))
 }
 
@@ -103,7 +108,7 @@ struct StatedInputs {
 /// Like the call without a statement, but workers run the calculator, and so see the inputs. The
 /// leader checks their answers against the statement. An input that gives other values fails the job.
 #[utoipa::path(put, path = "/v1/batches/{batch}/stated-inputs", tag = "submitting",
-    params(("batch" = u64, Path), Batch),
+    params(("batch" = u64, Path), Batch, Named),
     request_body = StatedInputs,
     responses((status = OK, body = JobStatus, description = "Acknowledged")))]
 async fn submit_stated_inputs(
@@ -111,10 +116,14 @@ async fn submit_stated_inputs(
     PacedTenant(tenant): PacedTenant,
     Path(batch): Path<u64>,
     Query(Batch { circuit, deadline_s }): Query<Batch>,
+    Named(generation): Named,
     JsonBody(StatedInputs { public, inputs }, memory): JsonBody<StatedInputs>,
 ) -> Answer<Json<JobStatus>> {
     let json = (Bytes::from(Box::<str>::from(inputs).into_string()), memory);
+    let leader = api.node.leader()?.naming(generation);
     Ok(Json(
-        api.intake.submit_inputs(tenant, batch, circuit, deadline_s, Some(public), json).await?,
+        api.intake
+            .submit_inputs((leader, tenant), batch, circuit, deadline_s, Some(public), json)
+            .await?,
     ))
 }

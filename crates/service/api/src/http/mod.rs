@@ -15,6 +15,7 @@ mod events;
 mod feeds;
 mod fleet;
 mod forward;
+mod generations;
 mod inputs;
 mod listener;
 mod marks;
@@ -175,6 +176,7 @@ fn router(api: Api) -> Router {
         .chain([
             inputs::routes,
             spans::routes,
+            generations::routes,
             seen::routes,
             fleet::routes,
             feeds::routes,

@@ -5,7 +5,7 @@ use axum::extract::{Path, State};
 use shardproof_protocol::api::{SpanRange, SpanSettings, Spanning};
 use utoipa_axum::{router::OpenApiRouter, routes};
 
-use super::{Api, auth::Tenant, body::JsonBody, error::Answer, seen::Moment};
+use super::{Api, auth::Tenant, body::JsonBody, error::Answer, generations::Named, seen::Moment};
 
 pub fn routes() -> OpenApiRouter<Api> {
     OpenApiRouter::new().routes(routes!(get_spans, set_spans)).routes(routes!(submit_span))
@@ -41,15 +41,17 @@ async fn set_spans(
 /// a span of that number which has failed. A span of one batch takes that batch's own proof, and so
 /// needs no witness. If that batch waits for a span, the call only starts its own proof.
 #[utoipa::path(put, path = "/v1/spans/{span}", tag = "spans",
-    params(("span" = u64, Path)), request_body = SpanRange,
+    params(("span" = u64, Path), Named), request_body = SpanRange,
     responses((status = OK, body = Spanning, description = "Acknowledged")))]
 async fn submit_span(
     State(api): State<Api>,
     Tenant(tenant): Tenant,
     Path(span): Path<u64>,
+    Named(generation): Named,
     JsonBody(range, memory): JsonBody<SpanRange>,
 ) -> Answer<Json<Spanning>> {
     drop(memory);
-    api.intake.submit_span(tenant.clone(), span, range).await?;
+    let leader = api.node.leader()?.naming(generation);
+    api.intake.submit_span(leader, tenant.clone(), span, range).await?;
     Ok(Json(api.node.leader()?.spanning(&tenant).await?))
 }

@@ -14,6 +14,7 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 
 use super::auth::{Bearer, Tenant};
 use super::body::{Binary, JsonBody};
+use super::generations::Named;
 use super::pacing::PacedTenant;
 use super::{Api, error::Answer};
 use crate::intake::Incoming;
@@ -46,7 +47,7 @@ pub(super) struct Batch {
 /// acknowledgement: the job and its witness are durable. A wrong witness gives a failed job.
 /// A batch of several witnesses needs an upload, because its statement is not at the body's start.
 #[utoipa::path(put, path = "/v1/batches/{batch}/witness", tag = "submitting",
-    params(("batch" = u64, Path), Batch),
+    params(("batch" = u64, Path), Batch, Named),
     request_body(content = Binary, content_type = "application/octet-stream"),
     responses((status = OK, body = JobStatus, description = "Acknowledged")))]
 async fn submit_witness(
@@ -54,23 +55,27 @@ async fn submit_witness(
     PacedTenant(tenant): PacedTenant,
     Path(batch): Path<u64>,
     Query(Batch { circuit, deadline_s }): Query<Batch>,
+    Named(generation): Named,
     witness: Incoming,
 ) -> Answer<Json<JobStatus>> {
-    Ok(Json(api.intake.submit_whole(&tenant, batch, circuit, deadline_s, witness).await?))
+    let leader = api.node.leader()?.naming(generation);
+    Ok(Json(api.intake.submit_whole(leader, &tenant, batch, circuit, deadline_s, witness).await?))
 }
 
 /// Open an upload
 ///
 /// A statement that is known already is acknowledged at once, and needs no witness. A batch that was
 /// cancelled always gets an upload, since this call may be a try from before the cancel.
-#[utoipa::path(post, path = "/v1/uploads", tag = "submitting", request_body = NewUpload,
+#[utoipa::path(post, path = "/v1/uploads", tag = "submitting", params(Named),
+    request_body = NewUpload,
     responses((status = OK, body = Submission, description = "An upload, or the job")))]
 async fn open_upload(
     State(api): State<Api>,
     Tenant(tenant): Tenant,
+    Named(generation): Named,
     JsonBody(new, _memory): JsonBody<NewUpload>,
 ) -> Answer<Json<Submission>> {
-    Ok(Json(api.intake.open_upload(&tenant, new).await?))
+    Ok(Json(api.intake.open_upload(api.node.leader()?.naming(generation), &tenant, new).await?))
 }
 
 /// List the uploads that are open

@@ -32,6 +32,7 @@ const COPIES: u64 = 3;
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub(super) struct Call {
     epoch: u64,
+    generation: Option<u64>,
     tenant: String,
     batch: u64,
     circuit: Digest,
@@ -67,14 +68,13 @@ impl Intake {
     /// With its `public` inputs, workers calculate it.
     pub async fn submit_inputs(
         self: &Arc<Self>,
-        tenant: String,
+        (leader, tenant): (Leader, String),
         batch: u64,
         circuit: Digest,
         deadline_s: Option<u64>,
         public: Option<Vec<String>>,
         (json, held): (Bytes, impl Send + 'static),
     ) -> Result<JobStatus, ApiError> {
-        let leader = self.node.leader()?;
         let (key, record) = tokio::try_join!(
             leader.circuit(&tenant, circuit),
             leader.calculator(&tenant, circuit)
@@ -91,7 +91,8 @@ impl Intake {
             )));
         }
         let public = public.map(|it| parse_public(&it)).transpose().map_err(bad_request)?;
-        let call = Call { epoch: leader.epoch, tenant, batch, circuit, deadline_s, digest, public };
+        let (epoch, generation) = (leader.epoch, leader.named);
+        let call = Call { epoch, generation, tenant, batch, circuit, deadline_s, digest, public };
         let (intake, name) = (self.clone(), call.clone());
         let work = async move {
             let _memory = intake.allowances.of(&call.tenant).inputs.take(bytes).await;

@@ -8,7 +8,7 @@ use std::{future::ready, ops::Range, sync::Arc};
 use futures::{FutureExt, StreamExt, stream};
 use shardproof_circuit::{Digest, Witness};
 use shardproof_coordinator::{
-    Opened,
+    Leader, Opened,
     ledger::{Terms, UploadInfo},
     records::Statement,
 };
@@ -149,13 +149,13 @@ impl Intake {
     /// A whole batch of one witness from one body, which names its own statement.
     pub async fn submit_whole(
         &self,
+        leader: Leader,
         tenant: &str,
         batch: u64,
         circuit: Digest,
         deadline_s: Option<u64>,
         mut body: Incoming,
     ) -> Result<JobStatus, ApiError> {
-        let leader = self.node.leader()?;
         let key = leader.circuit(tenant, circuit).await?;
         let head = body.take(head_bytes(&key) as usize).await?;
         let public = public_in(&key, head.clone())?;

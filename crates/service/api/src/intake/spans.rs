@@ -33,6 +33,7 @@ const READS_AT_ONCE: usize = 8;
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub(super) struct Call {
     epoch: u64,
+    generation: Option<u64>,
     tenant: String,
     span: u64,
     first: u64,
@@ -51,6 +52,7 @@ impl Intake {
     /// Returns once the span is acknowledged. Its copy goes on if the caller hangs up.
     pub async fn submit_span(
         self: &Arc<Self>,
+        leader: Leader,
         tenant: String,
         span: u64,
         range @ SpanRange { first, last }: SpanRange,
@@ -58,12 +60,12 @@ impl Intake {
         if last.checked_sub(first).is_none_or(|more| more >= MAX_SPAN_BATCHES.into()) {
             return Err(bad_request(format!("a span has 1 to {MAX_SPAN_BATCHES} batches")));
         }
-        let leader = self.node.leader()?;
         let made = if first == last {
             leader.span_alone(&tenant, span, first).await
         } else {
             let (intake, leader, tenant) = (self.clone(), leader.clone(), tenant.clone());
-            let call = Call { epoch: leader.epoch, tenant, span, first, last };
+            let call =
+                Call { epoch: leader.epoch, generation: leader.named, tenant, span, first, last };
             self.spans.finish(call.clone(), async move { intake.join(leader, call).await }).await
         };
         match made {

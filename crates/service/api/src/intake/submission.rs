@@ -22,8 +22,12 @@ const MAX_REASON_CHARS: usize = 700;
 
 impl Intake {
     /// Gives an upload, or the job if it needs no witness.
-    pub async fn open_upload(&self, tenant: &str, new: NewUpload) -> Result<Submission, ApiError> {
-        let leader = self.node.leader()?;
+    pub async fn open_upload(
+        &self,
+        leader: Leader,
+        tenant: &str,
+        new: NewUpload,
+    ) -> Result<Submission, ApiError> {
         let key = leader.circuit(tenant, new.circuit).await?;
         leader.await_bucket(tenant, new.batch).await?;
         if let Some(unstated) = Unstated::if_unreduced(&new, &key) {

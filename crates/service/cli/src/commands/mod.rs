@@ -18,6 +18,7 @@ mod earnings;
 mod evidence;
 mod found;
 mod generate;
+mod generations;
 mod identity;
 mod inspect;
 mod judge;
@@ -87,6 +88,8 @@ pub enum Command {
     Relay(Box<relay::Args>),
     #[command(flatten)]
     Steer(steer::Args),
+    #[command(flatten)]
+    Generations(generations::Args),
     Workers(workers::Args),
     Capacity(capacity::Args),
     Autoscale(autoscale::Args),
@@ -158,6 +161,7 @@ impl Command {
             Self::Span(args) => span::run(args, output),
             Self::Relay(args) => relay::run(*args, output),
             Self::Steer(args) => steer::run(args, output),
+            Self::Generations(args) => generations::run(args, output),
             Self::Workers(args) => workers::run(args, output),
             Self::Capacity(args) => capacity::run(args, output),
             Self::Autoscale(args) => autoscale::run(args, output),

@@ -19,7 +19,7 @@ pub struct Args {
     // It saves a script its own polling (not measured). Off, since a job can take hours. Turn it on
     // when the next step needs the result. No journal entry covers it: see docs/api.md.
     /// Wait until the batch is published, failed or skipped.
-    #[arg(long)]
+    #[arg(long, conflicts_with = "generation")]
     wait: bool,
     #[command(flatten)]
     series: Series,
@@ -29,17 +29,22 @@ pub struct Args {
 
 pub fn run(args: Args, output: Output) -> Result<Outcome> {
     let OneBatch { batch, service } = args.target;
+    let generation = service.generation;
     service.call(async |client| {
         let (client, noun) = (args.series.of(client), args.series.noun());
         if args.wait && args.series.spans {
             await_span(&client, batch).await?;
         }
-        let job =
-            if args.wait { wait(&client, batch).await? } else { client.status(batch).await? };
-        if job.state != JobState::Published {
-            return output.no(&job, format_args!("no proof for {}", describe(&job)));
-        }
-        let published = client.proof(batch).await?;
+        let published = if let Some(generation) = generation {
+            client.proof_in(generation, batch).await?
+        } else {
+            let job =
+                if args.wait { wait(&client, batch).await? } else { client.status(batch).await? };
+            if job.state != JobState::Published {
+                return output.no(&job, format_args!("no proof for {}", describe(&job)));
+            }
+            client.proof(batch).await?
+        };
         let public = match &published.public_by_witness()[..] {
             [only] => serde_json::to_vec(only)?,
             several => serde_json::to_vec(several)?,

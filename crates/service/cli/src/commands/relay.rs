@@ -54,7 +54,8 @@ pub struct Args {
     /// With --rollup: the contract's number for that batch.
     #[arg(long, value_name = "NUMBER", requires = "from", conflicts_with = "registry")]
     at: Option<u64>,
-    /// Stop once the contract has accepted so many batches. For a registry, those before --from count.
+    /// Stop once the contract has accepted so many batches. For a registry, those before --from count. For a
+    /// rollup, so do the numbers before its first.
     #[arg(long, value_name = "COUNT")]
     until: Option<u64>,
     #[command(flatten)]
@@ -102,8 +103,9 @@ pub fn run(args: Args, output: Output) -> Result<Outcome> {
     };
     let remedy = match config.target {
         Target::Rollup(_) => format!(
-            "To go on, submit what follows the contract's root as a later {noun} N, and start every \
-             relay with `--from N --at {}`",
+            "To go on, withdraw it with `shardproof rewind`, and submit what follows the contract's \
+             root in its place. Or submit that as a later {noun} N, and start every relay with \
+             `--from N --at {}`",
             refusal.at
         ),
         Target::Registry(..) => {

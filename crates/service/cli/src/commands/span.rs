@@ -68,7 +68,7 @@ pub fn run(args: Args, output: Output) -> Result<Outcome> {
             );
         }
         let (unreported, circuits) = (state.next_batch, BTreeSet::new());
-        let mut spanner = Spanner { client, rule, output, unreported, circuits };
+        let mut spanner = Spanner { client, rule, output, generation: state.generation, unreported, circuits };
         let mut said = String::new();
         loop {
             match spanner.step().await {
@@ -86,10 +86,11 @@ pub fn run(args: Args, output: Output) -> Result<Outcome> {
     })
 }
 
-/// After a conflict, or if a batch or circuit is gone, the service is not as it was read. The next
-/// step reads it again.
+/// After a conflict or a rewind, or if a batch or circuit is gone, the service is not as it was read.
+/// The next step reads it again.
 fn is_passing(error: &anyhow::Error) -> bool {
-    let is_outdated = |code| matches!(code, ErrorCode::Conflict | ErrorCode::NotFound);
+    let is_outdated =
+        |code| matches!(code, ErrorCode::Conflict | ErrorCode::Forked | ErrorCode::NotFound);
     error.downcast_ref::<Error>().is_some_and(|error| {
         matches!(error, Error::Unreachable(_))
             || error.code().is_some_and(|it| it.is_transient() || is_outdated(it))
@@ -100,6 +101,8 @@ struct Spanner {
     client: Client,
     rule: Rule,
     output: Output,
+    /// The one that was last read.
+    generation: u64,
     /// The first batch whose span is news.
     unreported: u64,
     /// Those whose slots have been looked at.
@@ -112,6 +115,9 @@ impl Spanner {
         let state = self.client.spanning().await?;
         if state.mode == SpanMode::Off {
             return self.output.no(state, "spans have been turned off").map(Some);
+        }
+        if state.generation != std::mem::replace(&mut self.generation, state.generation) {
+            self.unreported = self.unreported.min(state.next_batch);
         }
         self.report(&state);
         if let Some(ready) = state.ready.first() {
@@ -149,11 +155,12 @@ impl Spanner {
         if state.ready.iter().all(|it| it.batch != first) {
             tracing::warn!("batch {first} was not kept, so it is a span by itself");
         }
-        match self.client.submit_span(span, batches).await {
+        let client = self.client.in_generation(state.generation);
+        match client.submit_span(span, batches).await {
             // The circuit takes no new job, as when its setup is replaced.
             Err(error) if error.code() == Some(ErrorCode::Forbidden) && batches.last > first => {
                 tracing::warn!("batch {first} is a span by itself: {error}");
-                self.client.submit_span(span, SpanRange { first, last: first }).await?
+                client.submit_span(span, SpanRange { first, last: first }).await?
             }
             submitted => submitted?,
         };

@@ -23,7 +23,11 @@ async fn each_operation_admits_only_its_roles() {
                 "operator market"
             }
             Some("overview" | "tenants") => "operator",
-            Some("batches" | "proofs" | "events") if method == "GET" => "alice operator",
+            Some("batches" | "proofs" | "events" | "generation" | "generations")
+                if method == "GET" =>
+            {
+                "alice operator"
+            }
             Some(_) => "alice",
         };
         let whose = if operation.takes("tenant") { "?tenant=alice" } else { "" };

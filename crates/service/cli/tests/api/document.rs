@@ -161,6 +161,12 @@ async fn every_operation_succeeds_as_documented() {
     service.call("alice", "PUT /v1/spans/0", r#"{"first": 0, "last": 0}"#).await.ok();
     service.get("alice", "/v1/spans").await.ok();
 
+    service.call("bob", "POST /v1/start", r#"{"batch": 7, "after": 0}"#).await.ok();
+    service.call("alice", "POST /v1/rewind", r#"{"batch": 0, "after": 0}"#).await.ok();
+    for path in ["/v1/generation", "/v1/generations", "/v1/batches/0/proof?generation=0"] {
+        service.get("alice", path).await.ok();
+    }
+
     let mut exercised = service.exercised.lock().unwrap().clone();
     // It never ends, so `jobs` reads it by itself.
     exercised.insert("GET /v1/events".into());

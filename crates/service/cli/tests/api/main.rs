@@ -22,6 +22,7 @@ mod floods;
 mod following;
 mod full_stores;
 mod garage;
+mod generations;
 #[path = "../../../../frontends/calculator/tests/imitation/mod.rs"]
 mod imitation;
 mod inputs;

@@ -77,7 +77,7 @@ fn refusal(status: u16, code: &str) -> String {
     ours(status, &format!(r#"{{"code":"{code}","message":"no"}}"#))
 }
 
-/// A coordinator's answer to `/readyz`, and to other calls in turn. The last of those is repeated.
+/// A coordinator's answer to `/readyz`, and to other calls in turn, but for those that ask for the generation. The last of those is repeated.
 #[derive(Clone)]
 struct Script {
     ready: String,
@@ -104,7 +104,10 @@ impl Script {
             let (mut socket, mut head) = (BufReader::new(socket), String::new());
             while socket.read_line(&mut head).await? > 2 {}
             let mut answer = &script.ready;
-            if !head.contains("/readyz") {
+            let generation = ours(200, r#"{"number":0,"first_batch":0}"#);
+            if head.contains("/v1/generation") {
+                answer = &generation;
+            } else if !head.contains("/readyz") {
                 script.heard.lock().unwrap().push(head);
                 answer =
                     &script.calls[script.heard.lock().unwrap().len().min(script.calls.len()) - 1];
@@ -364,8 +367,10 @@ async fn check_rewriting(run: impl AsyncFn(Vec<String>, &str, u64) -> String) {
             }
             let arrived = copy(&mut (&mut socket).take(length), &mut sink()).await.unwrap_or(0);
             assert!(arrived < BYTES, "the last byte would have made a job");
-            let answer =
-                ours(200, r#"{"state":"ready","public_inputs":0,"upload":{"id":"a"},"offset":0}"#);
+            let answer = ours(
+                200,
+                r#"{"state":"ready","public_inputs":0,"upload":{"id":"a"},"number":0,"offset":0}"#,
+            );
             drop(socket.write_all(answer.as_bytes()).await);
         }
     };
@@ -397,7 +402,8 @@ async fn check_mapping(run: impl AsyncFn(Vec<String>, &str, u64) -> String) {
     mapper.stdout.as_mut().unwrap().read_u8().await.unwrap();
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     // An upload that is resumed need not go on at the start of a block.
-    let answer = r#"{"state":"ready","public_inputs":0,"upload":{"id":"a"},"offset":1500000}"#;
+    let answer =
+        r#"{"state":"ready","public_inputs":0,"upload":{"id":"a"},"number":0,"offset":1500000}"#;
     let serve = async {
         loop {
             let (mut socket, mut head) =
@@ -518,7 +524,7 @@ import http.client, pathlib, shardproof, sys
 pathlib.Path("a").write_text('[{"x": 4503599627370497.5}]', "utf-16")
 pathlib.Path("b").write_text("[ ]")
 http.client.HTTPConnection.request = lambda _, method, path, body, headers: sys.exit(body.decode())
-shardproof.Client().submit_inputs("circuit", 0, "a", "b", {"x": 1})
+shardproof.Client(generation=0).submit_inputs("circuit", 0, "a", "b", {"x": 1})
 "#;
     let (folder, mut python) = (tempfile::tempdir().unwrap(), Command::new("python3"));
     python.env("PYTHONPATH", format!("{TOP}/clients/python/src")).current_dir(&folder);

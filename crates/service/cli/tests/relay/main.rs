@@ -7,6 +7,7 @@ mod node;
 mod noir;
 mod recut;
 mod registry;
+mod rewinds;
 mod rig;
 mod signers;
 mod specification;

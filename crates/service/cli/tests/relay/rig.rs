@@ -193,6 +193,8 @@ pub struct Rig {
     roots: Vec<Vec<Fr>>,
     /// The options that name the contract.
     pub target: String,
+    /// Where the next rollup that is deployed starts.
+    pub first_batch: u64,
     folder: TempDir,
 }
 
@@ -239,7 +241,8 @@ impl Rig {
         let witness = |step| generator.write_witness(step, dir.join(format!("{step}.wtns")));
         let roots = (0..STEPS).map(|step| witness(step).unwrap().public(2).unwrap()).collect();
         let (anvil, target) = (node(dir).await, String::new());
-        let mut rig = Self { anvil, cluster, client, circuit, roots, target, folder };
+        let mut rig =
+            Self { anvil, cluster, client, circuit, roots, target, first_batch: 0, folder };
         rig.deploy(circuit).await;
         rig
     }
@@ -268,6 +271,7 @@ impl Rig {
             .args(arguments)
             .current_dir(&self.folder)
             .env("RPC_URL", &self.anvil.url)
+            .envs((self.first_batch > 0).then(|| ("FIRST_BATCH", self.first_batch.to_string())))
             .output()
             .unwrap();
         assert!(output.status.success(), "{output:?}");

@@ -51,8 +51,8 @@ impl Client {
         if options.slicing != Slicing::Direct {
             options.slicing = Slicing::Client;
         }
-        let key = self.cut_key(circuit).await?;
-        self.send(circuit, number, key, Batch::ready(witnesses, public, Box::new(slices)), options)
-            .await
+        let (generation, key) = (self.named().await?, self.cut_key(circuit).await?);
+        let batch = Batch::ready(witnesses, public, Box::new(slices));
+        self.send(circuit, (generation, number), key, batch, options).await
     }
 }

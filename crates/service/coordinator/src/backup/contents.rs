@@ -23,7 +23,10 @@ use crate::evidence;
 use crate::keys::{self, SliceRef};
 use crate::needs::{self, Contents, Need};
 use crate::opening::worth;
-use crate::records::{JobRecord, Manifest, Records, Stage, Stored, Verdicts, decode, encode, key};
+use crate::records::{
+    JobRecord, Lineage, Manifest, Place, Records, StatementRecord, Stored, Verdicts, decode,
+    encode, key,
+};
 use crate::sources;
 use crate::storing::StoredJournal;
 
@@ -112,12 +115,11 @@ impl Copier {
     /// Takes earlier records, such as a backup's. Later ones expect some of them in the archive.
     pub fn with_unarchived(mut self, records: &Records) -> Self {
         for (name, tenant) in &records.ledger.tenants {
-            for (&batch, job) in tenant.jobs.iter().filter(|(_, job)| job.is_final()) {
-                self.unarchived.insert(key::job(name, batch), encode(job));
-                if let Some((statement, proof)) = proof_of(job) {
-                    self.unarchived
-                        .entry(key::statement(name, statement))
-                        .or_insert(encode(&proof));
+            for (place, job) in tenant.places().filter(|(_, job)| job.is_final()) {
+                self.unarchived.insert(place.key(name), encode(job));
+                if let Some((record, own)) = job.proof().and(StatementRecord::of(name, place, job))
+                {
+                    self.unarchived.entry(record).or_insert(encode(&own));
                 }
             }
         }
@@ -201,17 +203,19 @@ impl Copier {
             if let Some(key) = &tenant.unreadable {
                 self.lacks(key, Need::Required);
             }
-            let (mut proofs, mut spanned) = (Vec::new(), BTreeSet::new());
-            let archived =
-                stream::iter(0..tenant.floor).map(|batch| self.archived_job(name, batch));
+            let (mut proofs, mut spanned) = (Vec::new(), BTreeMap::new());
+            let archived = stream::iter(tenant.archived())
+                .map(|it| self.archived_job(name, &tenant.lineage, it));
             let mut archived = archived.buffered(AT_ONCE);
             while let Some((more, statement)) = archived.try_next().await? {
                 proofs.extend(more);
-                spanned.extend(statement);
+                statement
+                    .into_iter()
+                    .for_each(|(record, it)| _ = spanned.entry(record).or_insert(it));
             }
             // Only now, or one might land on the proof that a repeat of its statement has.
-            each(spanned, async |it| self.note_spanned(&key::statement(name, it)).await).await?;
-            proofs.extend(tenant.jobs.values().filter_map(proof_of));
+            each(spanned, async |(record, it)| self.note_spanned(&record, &it).await).await?;
+            proofs.extend(tenant.places().filter_map(|(_, job)| proof_of(job)));
             self.proofs(proofs).await?;
         }
         let receipt = async |number| {
@@ -290,26 +294,35 @@ impl Copier {
     }
 
     /// Returns the proofs in blobs that the batch, and the record of its statement, name. Or else
-    /// that statement, if it was spanned.
+    /// that record, if the batch was spanned.
     async fn archived_job(
         &self,
         tenant: &str,
-        batch: u64,
-    ) -> Result<(Vec<(Digest, Stored)>, Option<Digest>)> {
-        let Some(job) = self.archived(&key::job(tenant, batch)).await? else {
+        lineage: &Lineage,
+        place: Place,
+    ) -> Result<(Vec<(Digest, Stored)>, Option<(String, StatementRecord)>)> {
+        let Some(job) = self.archived(&place.key(tenant)).await? else {
             return Ok(<_>::default());
         };
         let job: JobRecord = decode(&job)?;
-        let Some((statement, own)) = proof_of(&job) else {
-            let spanned = job.statement.filter(|_| matches!(job.stage, Stage::Spanned(_)));
-            return Ok((Vec::new(), spanned.map(|it| it.digest)));
-        };
-        let record = key::statement(tenant, statement);
-        let other = self.archived(&record).await?.and_then(|bytes| decode(&bytes).ok());
-        if self.from.is_some() && other == Some(Stored::NO_PROOF) {
-            self.history.put(&record, Entry::Replace(self.format, encode(&own))).await?;
+        let ((statement, _), (record, own)) =
+            match (proof_of(&job), StatementRecord::of(tenant, place, &job)) {
+                (Some(proof), Some(record)) => (proof, record),
+                (_, spanned) => return Ok((Vec::new(), spanned)),
+            };
+        let other = self.archived(&record).await?;
+        let other = other.and_then(|bytes| decode::<StatementRecord>(&bytes).ok());
+        if let (Some(_), Some(other)) = (&self.from, &other)
+            && let merged = other.merged(own.clone(), false, lineage)
+            && merged != *other
+        {
+            self.history.put(&record, Entry::Replace(self.format, encode(&merged))).await?;
         }
-        let proofs = other.into_iter().chain([own]).filter(|it| !matches!(it, Stored::Inline(_)));
+        let proofs = other
+            .into_iter()
+            .chain([own])
+            .map(|it| it.proof)
+            .filter(|it| !matches!(it, Stored::Inline(_)));
         Ok((proofs.map(|it| (statement, it)).collect(), None))
     }
 
@@ -318,10 +331,10 @@ impl Copier {
     }
 
     /// The record of a spanned statement follows from its job, so it is made even if `from` lacks it.
-    async fn note_spanned(&self, record: &str) -> Result<()> {
+    async fn note_spanned(&self, record: &str, own: &StatementRecord) -> Result<()> {
         let is_there = self.present.contains(&format!("archive/{record}"));
         if self.from.is_some() && self.format >= 9 && !is_there {
-            self.history.put(record, Entry::Add(self.format, encode(&Stored::NO_PROOF))).await?;
+            self.history.put(record, Entry::Add(self.format, encode(own))).await?;
         }
         Ok(())
     }

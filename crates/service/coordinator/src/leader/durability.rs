@@ -13,6 +13,7 @@ use shardproof_store::{Error, Sealed, Unmarked};
 use tokio::time::sleep;
 
 use super::{Leader, Result, term_over, unavailable};
+use crate::records::Place;
 
 const BETWEEN_TRIES: Duration = Duration::from_secs(1);
 
@@ -108,12 +109,17 @@ impl<'a, T> Committed<'a, T> {
         Ok(Marked(answer))
     }
 
-    /// Only a conflict waits for these records.
-    pub(super) async fn with_conflict_marked(mut self, records: Keys) -> Self {
-        if self.answer.as_ref().is_err_and(|refusal| refusal.code == ErrorCode::Conflict) {
-            self.answer = self.leader.check_marked(records).await.and(self.answer);
+    /// Only a conflict or a fork waits for these records.
+    pub(super) async fn with_conflict_marked(
+        self,
+        records: impl IntoIterator<Item = Keys>,
+    ) -> Self {
+        match self.answer.as_ref().map_err(|refusal| refusal.code) {
+            Err(ErrorCode::Conflict | ErrorCode::Forked) => {
+                Self::new(self.leader, self.marked(records).await.map(Marked::into_inner))
+            }
+            _ => self,
         }
-        self
     }
 
     /// As [`Self::marked`], for an answer that can `leave_out` the records which the bucket does not take.
@@ -167,7 +173,7 @@ pub(super) fn cut<T>(
     Unmarked { keys, why }: Unmarked,
     number_of: impl Fn(&T) -> u64,
 ) -> Result<u64> {
-    let number = keys[0].rsplit('/').find_map(|part| part.parse().ok()).unwrap_or(0);
+    let number = keys[0].rsplit('/').find_map(Place::parse).map_or(0, |it| it.batch);
     page.retain(|entry| number_of(entry) < number);
     if page.is_empty() { Err(unavailable(why)) } else { Ok(number) }
 }

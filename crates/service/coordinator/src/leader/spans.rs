@@ -9,11 +9,11 @@ use shardproof_protocol::api::{
 };
 
 pub(super) use self::unlisted::Unlisted;
-use super::jobs::{all_of, statement_of};
-use super::{Leader, Marked, Result, only};
+use super::jobs::{records_up_to, statement_of};
+use super::{Committed, Leader, Marked, Result, only};
 use crate::{
     ledger::{Fullness, Ledger},
-    records::{KeptRecord, SpanPlan, SpanningRecord},
+    records::{KeptRecord, SpanPlan, SpanningRecord, key},
 };
 
 impl Leader {
@@ -42,8 +42,8 @@ impl Leader {
             };
             self.change_then(tenant, note, |l, t, ()| Ok(l.spanning(t))).await
         };
-        let records =
-            vec![all_of(&spans_of(tenant)), all_of(tenant), only(SpanningRecord::key(tenant))];
+        let records = [key::jobs(&spans_of(tenant), u64::MAX), only(SpanningRecord::key(tenant))];
+        let records = [records, records_up_to(tenant, u64::MAX)].concat();
         let mut spanning = spanning.marked_by(|_| records).await?.into_inner();
         if any_may_repeat && let NextSpan::Ready { batches, can_grow } = &mut spanning.next {
             (batches.last, *can_grow) = (batches.first, false);
@@ -74,13 +74,16 @@ impl Leader {
         span: u64,
         range: SpanRange,
     ) -> Result<Vec<KeptRecord>> {
+        self.check_generation(tenant, range.last).await?;
         self.read_past(tenant).await?;
         self.read(tenant, move |l, t| l.span_parts(t, span, range)).await.provisional()
     }
 
     /// Must come before the span's upload is opened.
     pub async fn plan_span(&self, tenant: &str, plan: SpanPlan) -> Result<()> {
-        self.apply(tenant, move |l, t| l.plan_span(t, plan)).await.provisional()
+        self.apply_to(tenant, plan.range().last, move |l, t| l.plan_span(t, plan))
+            .await
+            .provisional()
     }
 
     /// See [`Ledger::copy_found_no_room`].
@@ -105,6 +108,7 @@ impl Leader {
 
     /// A span of one batch is that batch's own proof. If it has none, this only starts its run.
     pub async fn span_alone(&self, tenant: &str, span: u64, batch: u64) -> Result<()> {
+        self.check_generation(tenant, batch).await?;
         self.read_past(tenant).await?;
         self.read(tenant, move |l, t| l.may_plan(t, span, batch)).await.provisional()?;
         let (job, proof) = match self.show_job(tenant, batch).await {
@@ -116,21 +120,44 @@ impl Leader {
         let Some((proof, statement)) = proof.zip(statement_of(&job)) else {
             return match job.state {
                 JobState::Proved => Ok(()),
-                _ => self.apply(tenant, move |l, t| l.prove_alone(t, batch)).await.provisional(),
+                _ => self
+                    .apply_to(tenant, batch, move |l, t| l.prove_alone(t, batch))
+                    .await
+                    .provisional(),
             };
         };
         let Some(proof) = self.proof_unless_given_up(tenant, batch, statement, &proof).await?
         else {
             return self.refuse_given_up(tenant, batch).await;
         };
-        let adopted = self.apply(tenant, move |l, t| l.adopt_span(t, span, batch, &proof)).await;
+        let adopted =
+            self.apply_to(tenant, batch, move |l, t| l.adopt_span(t, span, batch, &proof)).await;
         adopted.acknowledged().await.map(Marked::into_inner)
     }
 
     async fn refuse_given_up(&self, tenant: &str, batch: u64) -> Result<()> {
-        self.pass_over(tenant, batch).await?;
+        self.apply_to(tenant, batch, move |l, t| {
+            l.pass_over(t, batch);
+            Ok(())
+        })
+        .await
+        .provisional()?;
         let why = format!("spans pass over batch {batch}, which was given up as lost");
         Err(ApiError::new(ErrorCode::Conflict, why))
+    }
+
+    /// A change that is refused if this batch has been withdrawn since the generation that is named.
+    async fn apply_to(
+        &self,
+        tenant: &str,
+        batch: u64,
+        call: impl FnOnce(&mut Ledger, &str) -> Result<()> + Send + 'static,
+    ) -> Committed<'_, ()> {
+        let named = self.named;
+        self.apply(tenant, move |l, t| {
+            l.check_generation(t, batch, named).and_then(|()| call(l, t))
+        })
+        .await
     }
 
     /// A change that the ledger never refuses.

@@ -46,9 +46,13 @@ impl Leader {
         public: Vec<Fr>,
         terms: impl Into<Terms>,
     ) -> Result<Opened> {
-        let terms = terms.into();
+        let (terms, named) = (terms.into(), self.named);
+        self.check_generation(tenant, batch).await?;
         if self.witness_to_mend(tenant, batch, statement).await?.is_some() {
-            let open = move |l: &mut Ledger, t: &str| l.open_to_mend(t, batch, statement, terms);
+            let open = move |l: &mut Ledger, t: &str| {
+                l.check_generation(t, batch, named)?;
+                l.open_to_mend(t, batch, statement, terms)
+            };
             let upload = self.change_then(tenant, open, |_, _, id| Ok(id)).await;
             return upload.provisional().map(Opened::Upload);
         }
@@ -59,8 +63,10 @@ impl Leader {
         let opened = searching(|| async {
             let (prior, public) =
                 (self.prior(tenant, batch, Some(statement)).await?, public.clone());
-            let open =
-                move |l: &mut Ledger, t: &str| l.open(t, batch, statement, public, terms, &prior);
+            let open = move |l: &mut Ledger, t: &str| {
+                l.check_generation(t, batch, named)?;
+                l.open(t, batch, statement, public, terms, &prior)
+            };
             self.change_then(tenant, open, or_job).await.acknowledged_if_right().await
         });
         Ok(match opened.await? {

@@ -11,8 +11,8 @@ use shardproof_store::{Blobs, Write};
 
 use crate::backup::history::History;
 use crate::records::{
-    FeedHead, JobRecord, ReceiptRecord, Records, Stage, Stored, VERDICTS_A_PAGE, decode, encode,
-    key, put,
+    FeedHead, FloorRecord, JobRecord, Place, ReceiptRecord, Records, StatementRecord, Stored,
+    VERDICTS_A_PAGE, decode, encode, key, put,
 };
 use crate::registrations;
 use crate::storing::StoredValue;
@@ -47,14 +47,18 @@ impl CatchUp {
         let circuits = registrations::bring_back(archive, &records.ledger, &mut losses).await?;
         let jobs = archive.list("job").await?;
         let tenants = jobs.iter().filter_map(|job| numbered(job)?.0.strip_prefix("job/"));
+        let lineage = |name: &str| {
+            records.ledger.tenants.get(name).map(|it| it.lineage.clone()).unwrap_or_default()
+        };
         let mut is_behind = !circuits.is_empty();
         for name in BTreeSet::from_iter(tenants) {
-            let end = end_of(archive, &jobs, |batch| key::job(name, batch)).await?;
+            let lineage = lineage(name);
+            let end = end_of(archive, &jobs, |batch| lineage.key(name, batch)).await?;
             let floor = floors.get(name).copied().unwrap_or(0);
             floors.extend((end > floor).then(|| (name.into(), end)));
             for batch in floor..end {
                 let job = records.ledger.tenants.get(name).and_then(|it| it.jobs.get(&batch));
-                let record = key::job(name, batch);
+                let record = lineage.key(name, batch);
                 let Some(job) = job.filter(|job| job.is_final()) else {
                     is_behind = true;
                     losses.extend((!jobs.contains(&record)).then_some(record));
@@ -62,9 +66,8 @@ impl CatchUp {
                 };
                 check_same_end(archive, &record, job).await?;
                 fills.push((record, encode(job)));
-                let none = matches!(job.stage, Stage::Spanned(_)).then_some(Stored::NO_PROOF);
-                let proof = job.statement.zip(job.proof().or(none.as_ref()));
-                fills.extend(proof.map(|(of, it)| (key::statement(name, of.digest), encode(it))));
+                let statement = StatementRecord::of(name, lineage.place(batch), job);
+                fills.extend(statement.map(|(record, it)| (record, encode(&it))));
             }
         }
         let shelved = end_of(archive, &archive.list("receipt").await?, key::receipt).await?;
@@ -95,17 +98,23 @@ impl CatchUp {
             })
         };
         let is_superseded = |key: &&String| match key.split('/').collect::<Vec<_>>()[..] {
-            ["job", tenant, batch] => batch.parse().is_ok_and(|batch| is_archived(tenant, batch)),
+            // A leader archives the withdrawn ones.
+            ["job", tenant, name] => Place::parse(name)
+                .is_some_and(|it| lineage(tenant).stands(it) && is_archived(tenant, it.batch)),
             ["receipt", number] => number.parse().is_ok_and(|number: u64| number < shelved),
             ["run" | "entry" | "unsolved", run, ..] => is_over(run),
             // Its id may since have named a job, whose folder has been collected.
             ["upload", _] => true,
             _ => false,
         };
+        let floor = |(tenant, &batch): (&String, &u64)| {
+            let generation = lineage(tenant).current();
+            put(key::floor(tenant), &FloorRecord { batch, generation, ..<_>::default() })
+        };
         // The feed moves last, so that a second try still finds which runs the archive has paid.
         let writes = (keys.filter(is_superseded).cloned().map(Write::Delete))
             .chain(circuits)
-            .chain(floors.iter().map(|(tenant, floor)| put(key::floor(tenant), floor)))
+            .chain(floors.iter().map(floor))
             .chain((pages > verdicts.pages).then(|| put(key::verdict_page_count(), &pages)))
             .chain([put(key::receipt_count(), &feed)])
             .collect();
@@ -158,7 +167,7 @@ async fn check_same_end(archive: &History, record: &str, job: &JobRecord) -> any
 
 fn numbered(record: &str) -> Option<(&str, u64)> {
     let (folder, number) = record.rsplit_once('/')?;
-    Some((folder, number.parse().ok()?))
+    Some((folder, Place::parse(number)?.batch))
 }
 
 async fn archived_receipt(

@@ -391,7 +391,10 @@ fn old_batches_move_to_the_archive_and_are_still_listed() {
     assert_eq!(due(&desk), Shelved::Circuits { tenant: TENANT.into(), ids: vec![CIRCUIT] });
     assert_eq!(desk.ledger.circuit_records(TENANT, &[CIRCUIT])[0].0, key::circuit(TENANT, CIRCUIT));
     desk.ledger.circuits_archived(TENANT, &[CIRCUIT]);
-    assert_eq!(due(&desk), Shelved::Batches { tenant: TENANT.into(), end: 3 });
+    assert_eq!(
+        due(&desk),
+        Shelved::Batches { tenant: TENANT.into(), lineage: <_>::default(), end: 3 }
+    );
     assert_eq!(desk.ledger.batch_records(TENANT, 3).len(), 3);
     desk.ledger.archived(TENANT, 3);
     let deleted = (0..3).map(|batch| (key::job(TENANT, batch), false));

@@ -96,6 +96,9 @@ pub enum NextSpan {
 pub struct Spanning {
     /// As the tenant set it.
     pub mode: SpanMode,
+    /// The one that these numbers are of.
+    #[serde(default)]
+    pub generation: u64,
     /// The number of the first span that is not published.
     pub next_span: u64,
     /// The first batch after those of the published spans.

@@ -36,8 +36,11 @@ pub(crate) trait Contract {
 
     async fn state(&self, block: Block, queue: &Queue) -> Result<State>;
 
+    /// The position of its first batch.
+    async fn first(&self, state: State) -> Result<u64>;
+
     /// The statement that `state` counts at `position`, where the queue has `queued`.
-    async fn statement(&self, state: State, position: u64, queued: &Batch) -> Result<B256>;
+    async fn statement(&self, state: State, position: u64, queued: B256) -> Result<B256>;
 
     /// Tries these batches as the next after `state`, whose last is `before` if that is not
     /// confirmed. The inner error says why the contract will never take them.

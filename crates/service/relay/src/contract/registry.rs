@@ -113,8 +113,12 @@ impl Contract for Registry<'_> {
         }
     }
 
-    async fn statement(&self, _: State, _: u64, queued: &Batch) -> Result<B256> {
-        Ok(queued.statement)
+    async fn first(&self, _: State) -> Result<u64> {
+        Ok(0)
+    }
+
+    async fn statement(&self, _: State, _: u64, queued: B256) -> Result<B256> {
+        Ok(queued)
     }
 
     async fn rehearse(

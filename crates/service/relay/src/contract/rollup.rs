@@ -10,6 +10,7 @@ use crate::queue::{Batch, Queue};
 
 sol! {
     function nextBatch() view returns (uint64);
+    function firstBatch() view returns (uint64);
     function stateRoot() view returns (uint256);
     function statementOf(uint256 batch) view returns (bytes32);
     function post(uint256 first, bytes[] proofs, uint256[][] publicInputs);
@@ -52,7 +53,22 @@ impl Contract for Rollup<'_> {
         Ok(State { block, is_deployed: next.is_some(), next_batch: next.unwrap_or(0), root })
     }
 
-    async fn statement(&self, state: State, position: u64, _: &Batch) -> Result<B256> {
+    /// One that has a batch 0 need not have `firstBatch`.
+    async fn first(&self, State { block, next_batch, .. }: State) -> Result<u64> {
+        let lacks_zero = async || {
+            let hash = self.0.read(block, statementOfCall { batch: U256::ZERO }).await;
+            hash.map(|hash| hash.is_some_and(|it| it.is_zero()))
+        };
+        if next_batch == 0 || !lacks_zero().await? {
+            return Ok(0);
+        }
+        match self.0.read(block, firstBatchCall {}).await {
+            Err(error) if Chain::is_unknown_call(&error) => Ok(0),
+            first => first.map(Option::unwrap_or_default),
+        }
+    }
+
+    async fn statement(&self, state: State, position: u64, _: B256) -> Result<B256> {
         let call = statementOfCall { batch: U256::from(position) };
         let hash = self.0.read(state.block, call).await?.unwrap_or_default();
         ensure!(!hash.is_zero(), "the node counts batch {position}, and does not have it yet");

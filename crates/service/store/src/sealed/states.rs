@@ -18,11 +18,12 @@ use crate::Error;
 const JOBS: &str = "job/";
 
 /// The kinds of record that a damaged store gets from earlier records if it lacks them.
-const KEPT: [&str; 8] = [
+const KEPT: [&str; 9] = [
     "banned/",
     "circuit/",
     "convicts/",
     "floor/",
+    "generation/",
     "receipt-count",
     "revoked/",
     "verdict/",

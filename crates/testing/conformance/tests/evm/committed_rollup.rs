@@ -15,6 +15,7 @@ sol! {
     event Committed(uint64 indexed number, uint256 publicInput, uint256 newRoot, bytes32 newHistory);
     function commit(bytes32 history, uint256 oldRoot, uint256 newRoot, bytes data);
     function settle(bytes32 history, uint256[] inputs, uint256 newRoot, uint64 end);
+    function startAt(uint64 first);
     function discard(uint64 first);
     function changeCircuit(address verifier, uint64 first);
     function stateRoot() returns (uint64);
@@ -142,6 +143,18 @@ fn a_span_is_rejected_with_a_batch_left_out_repeated_or_swapped() {
     assert_eq!(rig.settle(&[a, b, c]), Ok(1));
     assert_eq!(rig.settle(&[a, b, c]), refused(AlreadySettled {}), "twice");
     assert_eq!(rig.settle(&[d]), Ok(2), "its own proof was recorded early");
+}
+
+#[test]
+fn its_numbers_can_start_late_but_only_before_its_first_batch() {
+    let mut rig = Rig::new();
+    rig.send(startAtCall { first: 1_204_331 }).unwrap();
+    let [a, b] = &rig.commit_all(&Batch::default(), [1, 2]);
+    assert_eq!(a.number, 1_204_331);
+    assert_eq!(rig.discard(1_204_330), refused(AlreadySettled {}));
+    rig.prove(0, &[a, b]);
+    assert_eq!(rig.settle(&[a, b]), Ok(2));
+    assert_eq!(rig.send(startAtCall { first: 2_000_000 }).map(drop), refused(AlreadyCommitted {}));
 }
 
 #[test]

@@ -17,6 +17,7 @@ sol! {
     error WrongRoot(uint256 stateRoot);
     error InvalidProof();
     function allow(address poster, bool mayPost);
+    function startAt(uint64 first);
     function owner() returns (address);
     error NotAllowed();
 }
@@ -111,6 +112,20 @@ fn batches_are_accepted_only_in_order_and_from_the_last_root() {
     assert_eq!(rollup.send(honest(1, &[&third])), wrong_root(roots[1]), "leaving one out");
     assert_eq!(rollup.send(honest(1, &[&second])), Ok(roots[2]));
     assert_eq!(rollup.send(honest(2, &[&third])), Ok(roots[3]));
+}
+
+#[test]
+fn its_numbers_can_start_late_but_only_before_its_first_batch() {
+    let ([first, second], roots) = ([0, 1].map(|at| steps(&[at])), states().1);
+    let start = |first| startAtCall { first }.abi_encode();
+    let (mut rollup, mut used) = (Rollup::deploy(&first), Rollup::deploy(&first));
+    assert_eq!(rollup.send(start(1_204_331)), Ok(roots[0]));
+    assert_eq!(rollup.send(honest(1_204_330, &[&first, &first])), out_of_order(1_204_331));
+    assert_eq!(rollup.send(honest(1_204_331, &[&first, &second])), Ok(roots[2]));
+    assert_eq!(used.send(honest(0, &[&first])), Ok(roots[1]));
+    for rollup in [&mut rollup, &mut used] {
+        assert_eq!(rollup.send(start(2_000_000)), Err(NotAllowed {}.abi_encode()));
+    }
 }
 
 #[test]

@@ -113,7 +113,7 @@ impl Batch {
                     deadline_s: None,
                     uncalculated: false,
                 };
-                match intake.open_upload(tenant, new).await? {
+                match intake.open_upload(leader, tenant, new).await? {
                     Submission::Job(job) => status(job),
                     Submission::Upload(upload) => Heard::Upload(upload.id, 0),
                 }

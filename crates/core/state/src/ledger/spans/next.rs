@@ -82,7 +82,8 @@ impl Ledger {
             Phase::Idle => self.next_span(name, is_full),
             Phase::Copying(_) | Phase::Proving(_) | Phase::Ending => NextSpan::UnderWay,
         };
-        Spanning { mode, next_span, next_batch, latest, ready, is_full, next }
+        let generation = self.lineage(name).current();
+        Spanning { mode, generation, next_span, next_batch, latest, ready, is_full, next }
     }
 
     /// The witnesses of a batch, if it can follow these in a span.

@@ -32,7 +32,8 @@ impl Ledger {
         if reach.spans < self.next_batch(&spans_of(name)) {
             let plan = self.plan(name).filter(|it| it.span == reach.spans).cloned();
             let likely = tenant.spanning.next_batch;
-            return Some(Unread::Span { span: reach.spans, plan, likely, least: reach.batches });
+            let least = reach.batches.max(tenant.lineage.first());
+            return Some(Unread::Span { span: reach.spans, plan, likely, least });
         }
         let is_alone = batch < tenant.next_batch && self.ready(name, batch).is_none();
         (is_alone && self.phase(name) == Phase::Idle).then_some(Unread::Batch(batch))

@@ -33,12 +33,13 @@ impl Ledger {
         self.tenants.get(name).is_some_and(|it| it.spanning.mode != SpanMode::Off)
     }
 
-    /// Takes statements that were proved, each with the first archived batch that has it.
+    /// Takes statements that were proved, each with the first archived batch of generation 0 that has it.
     pub fn note_proved(&mut self, name: &str, statements: &BTreeMap<Digest, u64>) {
         let tenant = self.tenant(name);
-        let repeats = tenant
-            .spannable()
-            .filter(|(batch, it)| statements.get(&it.digest).is_some_and(|first| first < batch));
+        let end = tenant.lineage.end_of_the_first();
+        let repeats = tenant.spannable().filter(|&(batch, it)| {
+            statements.get(&it.digest).is_some_and(|&first| first < end.min(batch))
+        });
         let repeats = repeats.map(|it| it.0).chain(tenant.spanning.repeats.clone()).collect();
         self.set_repeats(name, repeats);
     }

@@ -7,9 +7,9 @@ use shardproof_verifier::{Fr, parse_public};
 use super::super::{Job, Leader, Result, jobs::statement_of, unavailable};
 use crate::{
     backup::contents::given_up,
-    ledger::Unread,
+    ledger::{Ledger, Unread},
     proofs::Proved,
-    records::{Lookup, SpanPlan, Statement, Stored, key},
+    records::{Lookup, SpanPlan, Statement, Stored},
 };
 
 /// What stands under a job's number.
@@ -35,16 +35,18 @@ impl Leader {
     /// Tells the ledger all that the tenant's next span depends on.
     pub(super) async fn read_past(&self, tenant: &str) -> Result<()> {
         loop {
-            match self.peek_ledger(tenant, |l, t| Ok(l.unread(t))).await {
-                Ok(Some(Unread::Batch(batch))) => {
+            let unread =
+                |l: &Ledger, t: &str| Ok(l.unread(t).map(|it| (l.lineage(t).current(), it)));
+            match self.peek_ledger(tenant, unread).await {
+                Ok(Some((generation, Unread::Batch(batch)))) => {
                     let found = self.look_up(tenant, batch).await?;
                     if matches!(found, Found::Job(job) if job.1.is_some()) {
                         return Ok(());
                     }
-                    self.pass_over(tenant, batch).await?;
+                    self.note_in(tenant, generation, move |l, t| l.pass_over(t, batch)).await?;
                 }
-                Ok(Some(Unread::Span { span, plan, likely, least })) => {
-                    if !self.place(tenant, span, plan, [least, likely]).await? {
+                Ok(Some((generation, Unread::Span { span, plan, likely, least }))) => {
+                    if !self.place(tenant, (generation, span), plan, [least, likely]).await? {
                         return Ok(());
                     }
                 }
@@ -54,8 +56,19 @@ impl Leader {
         }
     }
 
-    pub(super) async fn pass_over(&self, tenant: &str, batch: u64) -> Result<()> {
-        self.note(tenant, move |l, t| l.pass_over(t, batch)).await
+    /// What was read in an earlier generation may be of other jobs, and is dropped.
+    async fn note_in(
+        &self,
+        tenant: &str,
+        generation: u64,
+        call: impl FnOnce(&mut Ledger, &str) + Send + 'static,
+    ) -> Result<()> {
+        self.note(tenant, move |l, t| {
+            if l.lineage(t).current() == generation {
+                call(l, t);
+            }
+        })
+        .await
     }
 
     /// A published proof, or `None` if it is lost and the operator has accepted that.
@@ -73,7 +86,12 @@ impl Leader {
     }
 
     pub(super) async fn is_job_given_up(&self, tenant: &str, batch: u64) -> Result<bool> {
-        self.is_given_up(&[format!("archive/{}", key::job(tenant, batch))]).await
+        let record = self.peek_ledger(tenant, move |l, t| Ok(l.lineage(t).key(t, batch))).await?;
+        self.is_record_given_up(&record).await
+    }
+
+    pub(in crate::leader) async fn is_record_given_up(&self, record: &str) -> Result<bool> {
+        self.is_given_up(&[format!("archive/{record}")]).await
     }
 
     async fn is_given_up(&self, blobs: &[String]) -> Result<bool> {
@@ -101,7 +119,7 @@ impl Leader {
     async fn place(
         &self,
         tenant: &str,
-        span: u64,
+        (generation, span): (u64, u64),
         plan: Option<SpanPlan>,
         starts: [u64; 2],
     ) -> Result<bool> {
@@ -122,7 +140,9 @@ impl Leader {
                 proved = Some(SpanPlan { span, statement, first, batches: fit.batches });
             }
         }
-        self.note(tenant, move |l, t| l.span_ended(t, span, proved)).await.and(Ok(true))
+        self.note_in(tenant, generation, move |l, t| l.span_ended(t, span, proved))
+            .await
+            .and(Ok(true))
     }
 
     /// The first batches that have the span's public inputs. If none do, they were lost and have
@@ -180,7 +200,8 @@ impl Leader {
         public: &[Fr],
     ) -> Result<Vec<Digest>> {
         let gone = given_up(&self.shop.blobs).await.map_err(unavailable)?;
-        let is_gone = |it: &u64| gone.contains(&format!("archive/{}", key::job(tenant, *it)));
+        let lineage = self.peek_ledger(tenant, |l, t| Ok(l.lineage(t))).await?;
+        let is_gone = |it: &u64| gone.contains(&format!("archive/{}", lineage.key(tenant, *it)));
         let lost = 1 + (first + 1..).take_while(is_gone).count();
         let (next, each) = (first + lost as u64, public.len() / usize::from(span.witnesses));
         if let Found::Job(job) = self.look_up(tenant, next).await?

@@ -11,6 +11,7 @@ use tokio::sync::{Mutex, OnceCell};
 use super::super::Leader;
 use crate::{
     backup::contents::given_up,
+    ledger::Ledger,
     records::{JobRecord, Stage, decode, key},
 };
 
@@ -35,7 +36,8 @@ struct Reading {
 impl Leader {
     /// `None` unless all are known. They are not looked for while the tenant's spans are off.
     pub(super) async fn unlisted(&self, tenant: &str) -> Option<Arc<BTreeMap<Digest, u64>>> {
-        let floor = self.peek_ledger(tenant, |l, t| Ok(l.spans_are_on(t).then(|| l.floor(t))));
+        let end = |l: &Ledger, t: &str| l.floor(t).min(l.lineage(t).end_of_the_first());
+        let floor = self.peek_ledger(tenant, move |l, t| Ok(l.spans_are_on(t).then(|| end(l, t))));
         let new = Arc::new(Mutex::new(Reading { end: floor.await.ok()??, ..Reading::default() }));
         let reading = self.unlisted.0.lock().await.entry(tenant.into()).or_insert(new).clone();
         let mut reading = reading.lock().await;

@@ -17,6 +17,15 @@ fn usual_events(steered: &[u64]) -> impl Iterator<Item = Event> {
     own.chain(steering).chain(modes).chain(ranges().map(Ask)).chain(rest)
 }
 
+/// Nothing fails, and spans have several batches.
+fn few_events() -> impl Iterator<Item = Event> {
+    let is_rare =
+        |it: &Event| matches!(it, FailSpan | Tick | Set(SpanMode::Both, _) | Send((1, true)));
+    usual_events(&[]).filter(move |it| !is_rare(it))
+}
+
+const ARCHIVING: [Event; 3] = [Archive(false), Archive(true), Look];
+
 /// What a leader finds, and what then happens in its term.
 #[derive(Clone)]
 struct State {
@@ -25,6 +34,8 @@ struct State {
     events: Vec<Event>,
     /// How it came about.
     story: String,
+    /// Whether any event follows it.
+    goes_on: bool,
 }
 
 impl State {
@@ -39,6 +50,9 @@ impl State {
 #[derive(Default)]
 struct Search {
     events: Vec<Event>,
+    /// The most events from the first rewind on, which may be further rewinds. Each generation
+    /// multiplies the states, and the second law goes on from each to the end.
+    most_since_rewind: usize,
     /// For each state, those that lead to it.
     ways: Mutex<HashMap<u64, Vec<u64>>>,
     /// For each store that a leader has found, the state that it made of that.
@@ -51,7 +65,13 @@ impl Search {
     const MOST_SKIPPED: usize = 2;
 
     fn new(events: impl Iterator<Item = Event>) -> Self {
-        let search = Self { events: events.collect(), ..Self::default() };
+        Self::with_rewinds(0, events)
+    }
+
+    fn with_rewinds(most_since_rewind: usize, events: impl Iterator<Item = Event>) -> Self {
+        let events =
+            events.chain((0..BATCHES).map(Rewind).filter(|_| most_since_rewind > 0)).collect();
+        let search = Self { events, most_since_rewind, ..Self::default() };
         search.recover(0, Durable::first(), String::new());
         search
     }
@@ -67,7 +87,9 @@ impl Search {
             if next.is_empty() {
                 return;
             }
-            next.par_iter().for_each(|(outline, state)| self.visit(*outline, state));
+            next.par_iter()
+                .filter(|it| it.1.goes_on)
+                .for_each(|(outline, state)| self.visit(*outline, state));
             keep(next);
         }
     }
@@ -84,7 +106,11 @@ impl Search {
                 Some(_) => (state.found.clone(), [&state.events[..], &[event]].concat()),
                 None => (world.durable.clone(), Vec::new()),
             };
-            self.reach(outline, world, State { found, events, story: story.clone() });
+            self.reach(
+                outline,
+                world,
+                State { found, events, story: story.clone(), goes_on: true },
+            );
             for (at, left) in (1..).zip(crashes) {
                 self.recover(outline, left, format!("{story} crash after commit {at}"));
             }
@@ -98,7 +124,7 @@ impl Search {
         if let Some(outline) = known {
             self.is_first_way(from, outline);
         } else {
-            let state = State { found, events: Vec::new(), story };
+            let state = State { found, events: Vec::new(), story, goes_on: true };
             let outline = self.reach(from, state.world(), state);
             self.recoveries.lock().unwrap().insert(store, outline);
         }
@@ -108,9 +134,10 @@ impl Search {
     fn reach(&self, from: u64, world: World, state: State) -> u64 {
         let outline = world.outline();
         if self.is_first_way(from, outline) {
-            let goes_on = world.skipped_spans() < Self::MOST_SKIPPED;
+            let goes_on = world.skipped_spans() < Self::MOST_SKIPPED
+                && world.durable.since_rewind < self.most_since_rewind.max(1);
             world.check_laws().unwrap_or_else(|why| panic!("after{}: {why}", state.story));
-            self.queue.lock().unwrap().extend(goes_on.then_some((outline, state)));
+            self.queue.lock().unwrap().push((outline, State { goes_on, ..state }));
         }
         outline
     }
@@ -156,7 +183,23 @@ fn both_laws_hold_in_every_order() {
 
 #[test]
 fn so_they_do_with_an_archive_and_after_a_restore_of_any_earlier_state() {
-    let search = Search::new(usual_events(&[1]).chain([Archive(false), Archive(true), Look]));
+    check_restores(Search::new(usual_events(&[1]).chain(ARCHIVING)));
+}
+
+#[test]
+fn so_they_do_after_a_rewind_of_any_state_to_any_batch_and_any_next_event() {
+    let search = Search::with_rewinds(2, usual_events(&[1]));
+    search.run(drop);
+    println!("{} states", search.states());
+    assert!(search.states() > 10_000, "only {} states were reached", search.states());
+}
+
+#[test]
+fn and_after_a_rewind_with_an_archive_and_a_restore() {
+    check_restores(Search::with_rewinds(2, few_events().chain(ARCHIVING)));
+}
+
+fn check_restores(search: Search) {
     let mut states = BTreeMap::new();
     search.run(|some| states.extend(some));
     search.restore(&states);

@@ -1,7 +1,8 @@
 //! A ledger with three batches and their spans, and the two laws that it must keep.
 //!
 //! Published spans cover each batch at most once, in order, with its final statement. And the
-//! documented calls can cover every batch that follows.
+//! documented calls can cover every batch that follows. Both hold in each generation, and a proof that
+//! a rewind has withdrawn can still be read.
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 use std::iter::from_fn;
@@ -9,11 +10,11 @@ use std::sync::{Arc, LazyLock};
 
 use shardproof_circuit::{Digest, generate::Kind};
 use shardproof_coordinator::{
-    ledger::{self, FinishedUpload, Ledger, Limits, Prior, Unread},
+    ledger::{self, Archived, Begun, FinishedUpload, Former, Ledger, Limits, Prior, Unread},
     proofs::Proved,
     records::{
-        Cause, Effort, JobRecord, SpanPlan, Stage, Statement, Stored, UploadRecord, decode, key,
-        put,
+        Beginning, Cause, Effort, FloorRecord, GenerationRecord, JobRecord, Shelved, SpanPlan,
+        Stage, Statement, Stored, UploadRecord, decode, encode, key, put,
     },
     spec::RunSpec,
     time::SECOND,
@@ -106,6 +107,8 @@ pub enum Event {
     Archive(bool),
     /// The tenant asks how its spans stand.
     Look,
+    /// From this batch on.
+    Rewind(u64),
 }
 
 /// All that outlasts a leader.
@@ -116,6 +119,8 @@ pub struct Durable {
     /// Whether the tenant has ever asked spans to leave batches out.
     has_leapt: bool,
     is_restored: bool,
+    /// The events from the first rewind on.
+    pub since_rewind: usize,
 }
 
 impl Durable {
@@ -130,32 +135,56 @@ impl Durable {
     /// What `restore` makes of these records, as a backup, and of the archive that `later` has.
     pub fn restored_beside(&self, later: &Self) -> Self {
         let (mut store, archive) = (self.store.clone(), later.archive.clone());
-        let floor = |name| (0..).find(|&it| !archive.0.contains_key(&key::job(name, it))).unwrap();
+        store
+            .0
+            .extend(archive.0.range(key::generations(TENANT)).map(|(k, v)| (k.clone(), v.clone())));
         let records = store.records().unwrap().ledger;
-        store.0.retain(|key, _| !archive.0.contains_key(key) && !key.starts_with("upload/"));
-        store.apply([TENANT, SPANS].map(|name| put(key::floor(name), &floor(name))).into());
+        let lineage =
+            |name| records.tenants.get(name).map(|it| it.lineage.clone()).unwrap_or_default();
+        let floor =
+            |name| (0..).find(|&it| !archive.0.contains_key(&lineage(name).key(name, it))).unwrap();
+        let is_archived = |key: &String| key.starts_with("job/") && archive.0.contains_key(key);
+        store.0.retain(|key, _| !is_archived(key) && !key.starts_with("upload/"));
+        let record = |name| (floor(name), 0, lineage(name).current());
+        store.apply([TENANT, SPANS].map(|name| put(key::floor(name), &record(name))).into());
         store.apply(records.tenants[TENANT].spans_after_a_loss(TENANT, floor(TENANT)));
-        Self { store, archive, has_leapt: later.has_leapt, is_restored: true }
+        let since_rewind = usize::from(lineage(TENANT).current() > 0);
+        Self { store, archive, has_leapt: later.has_leapt, is_restored: true, since_rewind }
     }
 
     pub fn outline(&self) -> u64 {
-        let Durable { store, has_leapt, is_restored, .. } = self;
+        let Durable { store, has_leapt, is_restored, since_rewind, .. } = self;
         let records = store.0.iter().filter_map(|(key, value)| match key.split('/').next()? {
             "job" => Some(hash((key, outline(&decode(value).unwrap())))),
             "kept" => Some(hash(key)),
             "spanning" | "resent" => Some(hash(value)),
+            "generation" => Some(hash(without_id(value))),
+            "floor" if self.rewinds() > 0 => Some(hash(
+                decode::<FloorRecord>(value).map(|it| (it.batch, it.generation)).unwrap(),
+            )),
             "upload" => (decode::<UploadRecord>(value).unwrap().tenant == SPANS).then_some(0),
             _ => None,
         });
-        let flags = (has_leapt, is_restored);
+        let flags = (has_leapt, is_restored, since_rewind);
         hash((Vec::from_iter(records), self.archived(), flags))
     }
 
     /// Of the archive alone.
     pub fn archived(&self) -> u64 {
-        let jobs = self.archive.0.iter().map(|(key, job)| (key, outline(&decode(job).unwrap())));
-        hash(Vec::from_iter(jobs))
+        let record = |(key, value): (&String, &Vec<u8>)| match key.starts_with("job/") {
+            true => hash((key, outline(&decode(value).unwrap()))),
+            false => hash(without_id(value)),
+        };
+        hash(Vec::from_iter(self.archive.0.iter().map(record)))
     }
+
+    fn rewinds(&self) -> usize {
+        self.store.0.range(key::generations(TENANT)).count()
+    }
+}
+
+fn without_id(generation: &[u8]) -> Vec<u8> {
+    encode(&GenerationRecord { id: Id::default(), ..decode(generation).unwrap() })
 }
 
 /// All of a job that decides anything, so without ids and counts of tries.
@@ -206,8 +235,12 @@ impl World {
     }
 
     fn job(&self, tenant: &str, number: u64) -> Option<JobRecord> {
-        let (key, Durable { store, archive, .. }) = (key::job(tenant, number), &self.durable);
-        store.0.get(&key).or(archive.0.get(&key)).map(|it| decode(it).unwrap())
+        self.record(&self.ledger.lineage(tenant).key(tenant, number))
+    }
+
+    fn record(&self, key: &str) -> Option<JobRecord> {
+        let Durable { store, archive, .. } = &self.durable;
+        store.0.get(key).or(archive.0.get(key)).map(|it| decode(it).unwrap())
     }
 
     pub fn skipped_spans(&self) -> usize {
@@ -224,7 +257,9 @@ impl World {
         self.commits.clear();
         drop(self.call(event));
         self.commit();
-        !self.commits.is_empty()
+        let has_written = !self.commits.is_empty();
+        self.durable.since_rewind += usize::from(has_written && self.durable.rewinds() > 0);
+        has_written
     }
 
     fn call(&mut self, event: Event) -> Result<(), ApiError> {
@@ -253,6 +288,7 @@ impl World {
                 spans_too.then(|| self.archive(SPANS));
             }
             Look => self.read_past(),
+            Rewind(from) => self.rewind(from)?,
             ProveSpan => self.prove(SPANS, span),
             FailSpan => {
                 if let Some(run) = self.job(SPANS, span).and_then(|job| job.run()) {
@@ -286,11 +322,53 @@ impl World {
     }
 
     fn archive(&mut self, tenant: &str) {
-        let (end, Durable { store, archive, .. }) =
-            (self.ledger.next_batch(tenant), &mut self.durable);
-        let jobs = store.0.range(key::job(tenant, 0)..key::job(tenant, end));
-        jobs.for_each(|(key, job)| drop(Arc::make_mut(archive).0.insert(key.clone(), job.clone())));
+        let (end, last) = (self.ledger.next_batch(tenant), self.ledger.lineage(tenant).current());
+        let mut records = self.ledger.generation_records(TENANT, last);
+        self.ledger.generations_archived(TENANT, last);
+        self.ledger.circuits_archived(TENANT, &[CIRCUIT]);
+        let withdrawn = self.ledger.due_shelves().find_map(|due| match due.shelved {
+            Shelved::Withdrawn { tenant: own, places, .. } if own == tenant => Some(places),
+            _ => None,
+        });
+        if let Some(places) = withdrawn {
+            records.extend(self.ledger.withdrawn_records(tenant, &places));
+            self.ledger.withdrawn_archived(tenant, &places);
+        }
+        if end > self.ledger.floor(tenant) {
+            records.extend(self.ledger.batch_records(tenant, end));
+        }
+        for (key, value) in records.into_iter().filter(|it| !it.0.starts_with("statement/")) {
+            let earlier =
+                Arc::make_mut(&mut self.durable.archive).0.insert(key.clone(), value.clone());
+            assert!(earlier.is_none_or(|it| it == value), "the archive has another {key}");
+        }
         self.ledger.archived(tenant, end);
+    }
+
+    /// As the leader does. Every proof that was published must then be read as it was.
+    fn rewind(&mut self, from: u64) -> Result<(), ApiError> {
+        let (after, mut archived) = (self.ledger.lineage(TENANT).current(), Archived::new());
+        let published = [TENANT, SPANS].into_iter().flat_map(|name| {
+            let jobs = (0..self.ledger.next_batch(name)).map(|it| self.job(name, it).unwrap());
+            Vec::from_iter((0..).zip(jobs).map(|(number, job)| (name, number, encode(&job))))
+        });
+        let published = Vec::from_iter(published);
+        while let Begun::Needs(keys) =
+            self.ledger.begin_generation(TENANT, after, Beginning::Rewind(from), &archived)?
+        {
+            archived.extend(keys.into_iter().map(|key| (key.clone(), self.record(&key))));
+        }
+        self.commit();
+        assert!((from..BATCHES).all(|batch| self.job(TENANT, batch).is_none()));
+        for (name, number, job) in published {
+            let former = match self.ledger.former(name, after, number).unwrap() {
+                Former::Standing => self.job(name, number),
+                Former::Here(job) => Some(*job),
+                Former::Archived(key) => self.record(&key),
+            };
+            assert_eq!(former.as_ref().map(encode), Some(job), "{name} {number}");
+        }
+        Ok(())
     }
 
     /// Stands for the leader's search of the archive. Here each statement names its batches.
@@ -317,19 +395,27 @@ impl World {
         }
     }
 
-    fn prior(&self, tenant: &str) -> Prior {
-        Prior { floor: self.ledger.floor(tenant), ..Prior::default() }
+    /// Only a withdrawn job can have had the statement under another key.
+    fn prior(&self, tenant: &str, of: &[Version]) -> Prior {
+        let (lineage, statement) = (self.ledger.lineage(tenant), statement(of));
+        let withdrawn = lineage.withdrawn().filter_map(|place| self.record(&place.key(tenant)));
+        let own = withdrawn.filter(|job| job.states(statement));
+        let searched = Vec::from_iter(own.filter_map(|job| job.proof().cloned()));
+        let (floor, is_withdrawn) = (self.ledger.floor(tenant), !searched.is_empty());
+        let (generation, proof) =
+            (lineage.current(), is_withdrawn.then(|| proved(statement).clone()));
+        Prior { floor, generation, searched, proof, is_withdrawn, ..Prior::default() }
     }
 
     fn open(&mut self, tenant: &str, number: u64, of: &[Version]) -> Result<Option<Id>, ApiError> {
-        self.ledger.open(tenant, number, statement(of), public(of), None, &self.prior(tenant))
+        self.ledger.open(tenant, number, statement(of), public(of), None, &self.prior(tenant, of))
     }
 
     fn submit(&mut self, tenant: &str, upload: Id, digest: Digest) -> Result<(), ApiError> {
         let of = versions(self.ledger.upload(tenant, upload)?.statement);
         let witness = Ok((slices(&CUT).repeat(of.len()), Stored::Inline(Default::default())));
         let finished = FinishedUpload { public: public(of), digest, witness };
-        self.ledger.submit(tenant, upload, finished, &self.prior(tenant)).map(drop)
+        self.ledger.submit(tenant, upload, finished, &self.prior(tenant, of)).map(drop)
     }
 
     fn prove(&mut self, tenant: &str, number: u64) {

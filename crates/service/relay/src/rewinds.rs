@@ -1,0 +1,114 @@
+//! What a relay knows of its tenant's rewinds.
+
+use std::time::Duration;
+
+use alloy_primitives::B256;
+use anyhow::{Context, Result, ensure};
+use shardproof_client::{Client, Error};
+use shardproof_protocol::api::{ErrorCode, Generation};
+use tokio::time::timeout;
+
+use crate::queue::Batch;
+
+const ANSWER_WITHIN: Duration = Duration::from_secs(10);
+/// So many of a generation's proofs are compared. The first is the one, unless it was passed over.
+const COMPARED: usize = 16;
+
+pub(crate) struct Rewinds<'a> {
+    /// It reads the series that is posted.
+    client: &'a Client,
+    of_spans: bool,
+    /// As they were before any of the queued proofs was read. Empty until they are read.
+    generations: Vec<Generation>,
+    /// The latest that the service has ever shown.
+    highest: u64,
+    /// The statement that was last found to be withdrawn, and what is said of it.
+    found: Option<(B256, String)>,
+}
+
+impl<'a> Rewinds<'a> {
+    pub(crate) fn new(client: &'a Client, of_spans: bool) -> Self {
+        Self { client, of_spans, generations: Vec::new(), highest: 0, found: None }
+    }
+
+    /// The one that the queued proofs are of.
+    pub(crate) fn present(&self) -> Option<u64> {
+        self.generations.last().map(|it| it.number)
+    }
+
+    /// They must be read again, before any proof is.
+    pub(crate) fn forget(&mut self) {
+        (self.generations, self.found) = (Vec::new(), None);
+    }
+
+    pub(crate) async fn read(&mut self) -> Result<(), Error> {
+        self.generations = self.client.generations().await?;
+        self.highest = self.highest.max(self.present().unwrap_or(0));
+        Ok(())
+    }
+
+    /// The first number that this generation has withdrawn, if a rewind began it.
+    fn first_withdrawn(&self, generation: &Generation) -> Option<u64> {
+        generation.withdrawn.map(|it| if self.of_spans { it.from_span } else { it.from_batch })
+    }
+
+    /// Whether a rewind since that generation has withdrawn this number.
+    pub(crate) fn have_withdrawn(&self, generation: u64, number: u64) -> bool {
+        let later = self.generations.iter().filter(|it| it.number > generation);
+        later.filter_map(|it| self.first_withdrawn(it)).any(|from| from <= number)
+    }
+
+    /// A restore that has lost a rewind serves the withdrawn proofs again.
+    pub(crate) fn check_not_lost(&self) -> Result<()> {
+        let (present, highest) = (self.present().unwrap_or(self.highest), self.highest);
+        ensure!(
+            present >= highest,
+            "a restore has taken the tenant back from generation {highest} to {present}, so its \
+             proofs may be withdrawn ones. Nothing is posted until it has made its lost `start` or \
+             `rewind` again, with `--generation {highest}`"
+        );
+        Ok(())
+    }
+
+    /// Whether the service is still in the generation of the queued proofs. It must say so.
+    pub(crate) async fn are_known(&self) -> Result<bool> {
+        let why = "the service does not say whether the proofs still stand";
+        let now = timeout(ANSWER_WITHIN, self.client.generation()).await.context(why)?;
+        Ok(Some(now.context(why)?.number) == self.present())
+    }
+
+    /// What to say if `statement` is that of a withdrawn proof, numbered `next` or a little later.
+    pub(crate) async fn explain(&mut self, statement: B256, next: u64) -> Result<Option<String>> {
+        if self.found.as_ref().is_none_or(|it| it.0 != statement) {
+            self.found = self.find(statement, next).await?.map(|(generation, number)| {
+                let why = format!(
+                    "the contract has {} {number} of generation {generation}, which the tenant has \
+                     withdrawn. Nothing is posted until the chain drops it, or the tenant sends the \
+                     same again",
+                    self.client.noun()
+                );
+                (statement, why)
+            });
+        }
+        Ok(self.found.clone().map(|it| it.1))
+    }
+
+    async fn find(&self, statement: B256, next: u64) -> Result<Option<(u64, u64)>, Error> {
+        for pair in self.generations.windows(2).rev() {
+            let (before, Some(from)) = (pair[0], self.first_withdrawn(&pair[1])) else { continue };
+            let first = if self.of_spans { 0 } else { before.first_batch };
+            for number in (from.max(first).max(next)..).take(COMPARED) {
+                match self.client.proof_in(before.number, number).await.map(Batch::new) {
+                    Ok(Ok(batch)) if batch.statement == statement => {
+                        return Ok(Some((before.number, number)));
+                    }
+                    Err(error) if error.code() == Some(ErrorCode::NotFound) => break,
+                    // One that was skipped is a conflict.
+                    Err(error) if error.code() != Some(ErrorCode::Conflict) => return Err(error),
+                    _ => {}
+                }
+            }
+        }
+        Ok(None)
+    }
+}
