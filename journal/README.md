@@ -23,6 +23,8 @@ are not kept up to date with the code; [`docs/`](../docs) is. Several cite `scri
 | [another-cut](another-cut.md) | How does a circuit's cut follow the fleet, and how is an R1CS's first broken constraint found in rows that are out of order? |
 | [halo2-import](halo2-import.md) | How do halo2's rotations, copies and lookups become independent rows, and what does a proof cost then? |
 | [noir](noir.md) | How does a Noir program become rows, and when do lookups win? |
+| [gnark-challenge](gnark-challenge.md) | How is gnark's challenge removed, and why is that sound? |
+| [gnark-rows](gnark-rows.md) | How do gnark's constraints become rows, and what does a proof cost against Groth16? |
 | [generators](generators.md) | How is any batch of 2^25 gates made in seconds, without the ones before? |
 
 ## The prover
@@ -122,6 +124,14 @@ are not kept up to date with the code; [`docs/`](../docs) is. Several cite `scri
 | [paid-once](paid-once.md) | How is each piece of work paid once, whatever a restore does? |
 | [making-way](making-way.md) | When does a leader hand its cell to a standby? |
 | [what-no-store-can-tell](what-no-store-can-tell.md) | Which faults of the stores can the service not detect? |
+| [fault-model](fault-model.md) | Which losses can no program repair? |
+| [which-service](which-service.md) | How do coordinators, workers and clients know which service they belong to? |
+| [price-by-time](price-by-time.md) | What fixes a run's price, whatever a restore does? |
+| [reading-receipts](reading-receipts.md) | Why were receipts made faster than they could be read? |
+| [durability-types](durability-types.md) | How does a caller say whether its answer must outlast the metadata store? |
+| [barrier-waits-for-etcd](barrier-waits-for-etcd.md) | What must be durable before a challenge leaves? |
+| [bodies-only-in-doubt](bodies-only-in-doubt.md) | When must a reply itself be stored? |
+| [generations](generations.md) | How does a tenant start at any batch, and rewind? |
 
 ## Testing and measuring
 
@@ -175,6 +185,9 @@ are not kept up to date with the code; [`docs/`](../docs) is. Several cite `scri
 | [review-replaced-tests](review-replaced-tests.md) | Is each test that was replaced after dd873cc as strict as before? |
 | [weakened-promises](weakened-promises.md) | Which promises had become weaker, and which came back? |
 | [cost-against-dd873cc](cost-against-dd873cc.md) | What do the fixes since dd873cc cost in speed? |
+| [taped-load](taped-load.md) | How do 32 cores try the traffic of 1,000 workers, with no change to the service? |
+| [where-the-time-goes](where-the-time-goes.md) | What does a full-size job wait for under the target's load, and how far is that from the limit? |
+| [build-time](build-time.md) | Why did one crate take six minutes to check, and how are old formats tested without building them? |
 
 ## Bugs
 
