@@ -94,6 +94,11 @@ impl Program {
 
     /// Reads the .json file of `nargo compile`.
     pub fn open(path: impl AsRef<Path>) -> Result<Self> {
+        Self::read(path.as_ref())
+    }
+
+    /// It is not generic, so that callers do not compile the decoders of Noir's bytecode again.
+    fn read(path: &Path) -> Result<Self> {
         let Artifact { noir_version, abi, bytecode, debug_symbols, file_map } =
             serde_json::from_str(&UTF_8.decode(&std::fs::read(path)?).0)
                 .map_err(|error| malformed!("it is not a program of `nargo compile`: {error}"))?;

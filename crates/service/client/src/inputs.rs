@@ -114,6 +114,7 @@ impl Client {
     }
 
     /// The service is asked each time, since a calculator can be replaced.
+    #[crate::boxed]
     async fn calculator(&self, circuit: Digest, key: &CutKey) -> Result<OwnCalculator, Error> {
         let path = format!("/v1/circuits/{circuit}/calculator");
         let CalculatorInfo { digest, .. } = self.transport.get(&path).await?;

@@ -35,6 +35,7 @@ mod submit;
 mod transport;
 mod way;
 
+use async_recursion::async_recursion as boxed;
 use std::{path::PathBuf, sync::Arc, time::Duration};
 
 pub use circuits::RegisterOptions;

@@ -87,6 +87,7 @@ impl Client {
             .map(drop)
     }
 
+    #[crate::boxed]
     pub(crate) async fn send(
         &self,
         circuit: Digest,

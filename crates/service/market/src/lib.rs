@@ -24,6 +24,7 @@ mod vote;
 mod wallet;
 
 pub use alloy_primitives::U256;
+use async_recursion::async_recursion as boxed;
 pub use contract::{Contract, Standing, Terms, Worker, calls};
 pub use counter::{Counter, Pay};
 pub use renewal::keep_ticket;

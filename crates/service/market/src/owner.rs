@@ -20,6 +20,7 @@ const LONGEST_WAIT: Duration = Duration::from_secs(60);
 const REBUILDING: Duration = Duration::from_secs(30);
 
 /// Stakes this key, and makes the wallet its owner. `amount` confirms what the contract asks for.
+#[crate::boxed(?Send)]
 pub async fn deposit(
     contract: &Contract,
     wallet: &Wallet,
@@ -44,6 +45,7 @@ pub async fn deposit(
 
 /// All of this worker's pay that is in the contract, in wei, and the path to it if the contract keeps
 /// only roots. Such a one cannot tell without the `market`.
+#[crate::boxed(?Send)]
 pub async fn posted(
     contract: &Contract,
     market: Option<&Counter>,
@@ -62,6 +64,7 @@ pub async fn posted(
 }
 
 /// Gives the market back what it has lost of these payslips, and waits for their post if that is near.
+#[crate::boxed(?Send)]
 pub async fn remind(market: &Counter, worker: Address, notes: &[SignedNote]) -> Result<()> {
     let start = Instant::now();
     let wait = loop {
@@ -100,6 +103,7 @@ pub struct Collected {
 }
 
 /// Sends the owner the posted pay that it has not had. No two calls report the same pay.
+#[crate::boxed(?Send)]
 pub async fn collect(
     contract: &Contract,
     wallet: &Wallet,
@@ -138,6 +142,7 @@ pub async fn collect(
 }
 
 /// Starts unbonding. Returns when the stake will be free, in Unix seconds.
+#[crate::boxed(?Send)]
 pub async fn leave(contract: &Contract, wallet: &Wallet, worker: Address) -> Result<u64> {
     let known = staked(contract, worker).await?;
     ensure!(known.standing() != Standing::Slashed, "the stake of {worker} was slashed");
@@ -149,6 +154,7 @@ pub async fn leave(contract: &Contract, wallet: &Wallet, worker: Address) -> Res
 }
 
 /// Sends a free stake back to its owner.
+#[crate::boxed(?Send)]
 pub async fn withdraw(contract: &Contract, wallet: &Wallet, worker: Address) -> Result<()> {
     match staked(contract, worker).await?.standing() {
         Standing::Withdrawn => Ok(()),

@@ -17,6 +17,7 @@ mod rewinds;
 mod signer;
 mod thrift;
 
+use async_recursion::async_recursion as boxed;
 use std::num::NonZero;
 use std::str::FromStr;
 use std::time::Duration;

@@ -49,6 +49,7 @@ pub struct Summary {
 
 impl Demo {
     /// `dir` is an empty folder with an absolute path. Without a `ptau` file, the powers of tau come from a seed.
+    #[shardproof_store::boxed(?Send)]
     pub async fn start(binary: &Path, dir: &Path, ptau: Option<&Path>) -> Result<Self> {
         let start = Instant::now();
         let machine = OneMachine::new(binary, dir);
@@ -73,6 +74,7 @@ impl Demo {
     }
 
     /// Runs it in this folder.
+    #[shardproof_store::boxed(?Send)]
     pub async fn play(&self, dir: &Path) -> Result<Summary> {
         let (generator, circuit) = (Generator::new(Kind::Rollup, GATES, 1)?, dir.join("circuit"));
         generator.write_circuit(&circuit)?;

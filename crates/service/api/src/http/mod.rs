@@ -90,12 +90,13 @@ struct Api {
 }
 
 /// Serves until `shutdown`. Uploads are spooled under `dir`. `tls` is a certificate and its key.
+#[shardproof_store::boxed]
 pub async fn serve(
     cells: Cells,
     config: HttpConfig,
     dir: &Path,
     tls: Option<(&Path, &Path)>,
-    shutdown: impl Future<Output = ()> + Send + 'static,
+    shutdown: futures::future::BoxFuture<'static, ()>,
 ) -> anyhow::Result<()> {
     let holders = Holders::read(&config.tenants)?;
     let certificate = tls.map(|(chain, key)| Certificate::open(chain, key)).transpose()?;

@@ -147,6 +147,7 @@ pub(super) fn outgrown(alone: bool) -> ApiError {
 
 impl Intake {
     /// A whole batch of one witness from one body, which names its own statement.
+    #[shardproof_store::boxed]
     pub async fn submit_whole(
         &self,
         leader: Leader,
@@ -190,6 +191,7 @@ impl Intake {
     }
 
     /// Takes more of the file, and submits the job if that was the last of it.
+    #[shardproof_store::boxed]
     pub async fn append(
         &self,
         upload: &Upload,

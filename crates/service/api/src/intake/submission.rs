@@ -22,6 +22,7 @@ const MAX_REASON_CHARS: usize = 700;
 
 impl Intake {
     /// Gives an upload, or the job if it needs no witness.
+    #[shardproof_store::boxed]
     pub async fn open_upload(
         &self,
         leader: Leader,
@@ -100,6 +101,7 @@ impl Intake {
     }
 
     /// Ends an upload whose slices have all been sent. The answer is the acknowledgement.
+    #[shardproof_store::boxed]
     pub async fn submit_sliced(
         &self,
         upload: &Upload,

@@ -97,7 +97,8 @@ pub fn run(args: Args, output: Output) -> Result<Outcome> {
         // Posting matters more than a closed pipe.
         drop(output.yes(accepted, line));
     };
-    let Err(refusal) = args.service.call(async |client| relay(&client, &config, report).await)?
+    let Err(refusal) =
+        args.service.call(async |client| relay(&client, &config, &mut { report }).await)?
     else {
         return Ok(Outcome::Yes);
     };

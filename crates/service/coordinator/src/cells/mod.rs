@@ -156,10 +156,11 @@ impl Cells {
     }
 
     /// Runs a node in each cell, until `shutdown`.
+    #[shardproof_store::boxed(?Send)]
     pub async fn run(
         &self,
         policy: Policy,
-        shutdown: impl Future<Output = ()>,
+        shutdown: futures::future::BoxFuture<'static, ()>,
     ) -> anyhow::Result<()> {
         let (shutdown, (open, opened)) = (shutdown.shared(), mpsc::unbounded());
         let running = opened.for_each_concurrent(None, |node: Node| {

@@ -21,10 +21,11 @@ const SILENCE: Duration = Duration::from_secs(4);
 type Announce = watch::Sender<Option<(u64, Arc<dyn Term>)>>;
 
 /// Serves workers until `shutdown`. While this coordinator does not lead their cell, they wait.
+#[shardproof_store::boxed]
 pub async fn serve(
     cells: Cells,
     config: GatewayConfig,
-    shutdown: impl Future<Output = ()>,
+    shutdown: futures::future::BoxFuture<'static, ()>,
 ) -> anyhow::Result<()> {
     let secret = |node: &Node| node.metadata.has_standbys().then(|| node.shop.secret());
     let (first, (announce, terms)) = (cells.opened(0).await, watch::channel(None));

@@ -162,6 +162,7 @@ impl Gateway {
     }
 
     /// Dropping the future closes every connection.
+    #[shardproof_store::boxed]
     pub async fn serve(self) -> std::convert::Infallible {
         let blobs = self.shared.counters.borrow()[0].blobs.clone();
         let converse = |socket, pass| connection::converse(self.shared.clone(), socket, pass);

@@ -80,6 +80,7 @@ impl Leader {
     }
 
     /// Must come before the span's upload is opened.
+    #[shardproof_store::boxed]
     pub async fn plan_span(&self, tenant: &str, plan: SpanPlan) -> Result<()> {
         self.apply_to(tenant, plan.range().last, move |l, t| l.plan_span(t, plan))
             .await

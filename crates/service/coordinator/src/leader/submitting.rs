@@ -121,6 +121,7 @@ impl Leader {
     }
 
     /// Acknowledges a job.
+    #[shardproof_store::boxed]
     pub async fn submit(
         &self,
         tenant: &str,

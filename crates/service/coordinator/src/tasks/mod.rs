@@ -33,12 +33,14 @@ use crate::{
 
 impl Workshop {
     /// Does a task of the core. A panic becomes an error.
+    #[shardproof_store::boxed]
     pub async fn perform(&self, task: &Task) -> Result<Done, Setback> {
         let done = AssertUnwindSafe(perform(&task.work, self)).catch_unwind().await;
         done.unwrap_or_else(|panic| Err(Panic::caught(panic).into()))
     }
 }
 
+#[shardproof_store::boxed]
 async fn perform(task: &Work, shop: &Workshop) -> Result<Done, Setback> {
     Ok(match task {
         Work::Load(it) => Done::Loaded(Box::new(load(it, shop).await?)),

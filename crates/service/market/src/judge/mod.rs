@@ -78,6 +78,7 @@ struct Judge {
 }
 
 /// Fails only at the start.
+#[crate::boxed(?Send)]
 pub async fn run(config: Config) -> Result<Infallible> {
     let (address, period) = (config.key.address(), config.period);
     let docket = Docket::open(&config.dir, address)

@@ -85,6 +85,7 @@ struct Market {
 }
 
 /// Serves judges and workers' owners on `listener`. Fails only at the start.
+#[crate::boxed(?Send)]
 pub async fn run(config: Config, listener: TcpListener) -> Result<Infallible> {
     let started_at = crate::unix_millis();
     let (terms, period) = (config.contract.await_terms().await, config.period);

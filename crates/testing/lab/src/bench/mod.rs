@@ -62,6 +62,7 @@ pub use summary::Summary;
 const WARMING: usize = 4;
 
 /// `dir` is an empty folder with an absolute path.
+#[shardproof_store::boxed(?Send)]
 pub async fn run(options: Options, binary: &Path, dir: &Path) -> Result<Report> {
     options.check()?;
     let yardstick_us = yardstick::measure(options.yardstick_runs);

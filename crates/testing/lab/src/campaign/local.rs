@@ -54,6 +54,7 @@ pub struct Options {
 }
 
 /// Leaves the record among the cluster's logs, in `dir/logs`.
+#[shardproof_store::boxed(?Send)]
 pub async fn run(options: &Options, binary: &Path, dir: &Path) -> Result<Report> {
     let Options { load, rounds, faults, cells, scheme } = options;
     let setup = OneMachine::new(binary, dir).setup_under(*scheme, 1 << load.log_gates)?;

@@ -184,7 +184,7 @@ impl Process {
             }
             None => Box::pin(async move {
                 tokio::spawn(serve_cells(all.clone(), opened));
-                all.run(policy, pending()).await.expect("no restore gives a cell up")
+                all.run(policy, Box::pin(pending())).await.expect("no restore gives a cell up")
             }),
         };
         runtime.spawn(async move { intake.collect().await });

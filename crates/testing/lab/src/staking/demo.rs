@@ -33,6 +33,7 @@ struct Demo {
 }
 
 /// `dir` is an empty folder with an absolute path.
+#[shardproof_store::boxed(?Send)]
 pub async fn demo(binary: &Path, dir: &Path, repository: &Path) -> Result<Summary> {
     let start = Instant::now();
     let demo = Demo { stage: Stage::set(binary, dir, repository, &[]).await?, start };

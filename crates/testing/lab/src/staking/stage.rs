@@ -120,6 +120,7 @@ impl Stage {
     }
 
     /// The same, for a service that runs already. It has no `tenants`.
+    #[shardproof_store::boxed(?Send)]
     pub async fn around(
         cluster: Cluster,
         binary: &Path,

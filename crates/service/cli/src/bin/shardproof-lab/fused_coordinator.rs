@@ -16,7 +16,9 @@ pub struct Args {
 }
 
 pub fn run(args: Args, output: Output) -> Result<Outcome> {
-    coordinator::run_wrapped(*args.coordinator, output, |metadata, blobs| {
-        fuse::attach(args.fuse, metadata, blobs)
-    })
+    coordinator::run_wrapped(
+        *args.coordinator,
+        output,
+        Box::new(|metadata, blobs| fuse::attach(args.fuse, metadata, blobs)),
+    )
 }
