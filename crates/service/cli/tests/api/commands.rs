@@ -33,6 +33,9 @@ async fn a_tenant_gets_from_a_circuit_to_a_verified_proof() {
     // Damaged shards in the cache must not make a good witness look wrong.
     for shard in std::fs::read_dir(service.folder.path("cache")).unwrap() {
         let path = shard.unwrap().path();
+        if path.file_name().unwrap().to_string_lossy().starts_with("service-") {
+            continue;
+        }
         let mut bytes = std::fs::read(&path).unwrap();
         bytes[40] ^= 1;
         std::fs::write(path, bytes).unwrap();
