@@ -27,4 +27,4 @@ The [bound on waiting](../../docs/scheduling.md#the-bound-on-waiting) needs one 
 
 **Tried on the rogue.** With a limit that grows once for each run, ten of the eleven end in time, and 1000842031428 is 68 s late. We did not keep that: it would make the simulator milder, and the service no better.
 
-**Test.** `a_stacked_job_ends_in_time_though_only_slow_workers_are_left` is expected to fail.
+**Test.** `a_stacked_job_ends_in_time_though_only_slow_workers_are_left` is expected to fail. It tries the nine late seeds in turn. Once early steps were recorded, only four of them were still late, and not the one that it used to have.
