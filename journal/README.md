@@ -183,6 +183,7 @@ are not kept up to date with the code; [`docs/`](../docs) is. Several cite `scri
 | [results](results.md) | What did each recorded comparison of commits measure? |
 | [changes-to-80150ee](changes-to-80150ee.md) | What did each fix up to 80150ee change, and cost? |
 | [review-replaced-tests](review-replaced-tests.md) | Is each test that was replaced after dd873cc as strict as before? |
+| [review-gnark](review-gnark.md) | Could an independent search get a false proof from the gnark frontend? |
 | [weakened-promises](weakened-promises.md) | Which promises had become weaker, and which came back? |
 | [cost-against-dd873cc](cost-against-dd873cc.md) | What do the fixes since dd873cc cost in speed? |
 | [taped-load](taped-load.md) | How do 32 cores try the traffic of 1,000 workers, with no change to the service? |

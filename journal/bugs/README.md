@@ -56,6 +56,7 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [A market paid a claim, and then the receipt of the same run](claim-paid-twice.md)
 - [`claim` paid an unproved receipt again](claim-pays-an-unproved-receipt-again.md)
 - [A paid claim that is given twice is set off twice](claim-set-off-twice.md)
+- [A client moved to another service in silence](client-moves-to-another-service.md)
 - [The client sent a call on a connection that the server was closing](client-reuses-a-closing-connection.md)
 - [The clients gave up too soon, spun, or missed a restore](clients-give-up-or-spin.md)
 - [Clients gave up although the leader was sound](clients-give-up.md)
@@ -86,6 +87,7 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [An open dashboard kept the verdicts that a restore had lost](dashboard-keeps-lost-verdicts.md)
 - [One standby's old tenants file signed the dashboard out](dashboard-signs-out-at-a-standby.md)
 - [The dashboard's test could fail on an overloaded machine](dashboard-test-needs-a-long-straggle.md)
+- [Two regions published different statements as one batch](declined-session-hides-a-mark.md)
 - [A pack that came through a granted URL was not checked](direct-pack-unchecked.md)
 - [A leader's disk that gave wrong bytes once went unnoticed](disk-errs-once.md)
 - [`doctor` gave away the reserve of a nearly full bucket](doctor-gives-away-the-reserve.md)
@@ -104,6 +106,7 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [The epoch fell after a restore](epoch-falls-after-a-restore.md)
 - [A passing store fault failed a true job](errors-pass-for-a-loss.md)
 - [One lost etcd disk stopped the service for good](etcd-discards-a-sound-disk.md)
+- [Four wrong assumptions about etcd, and two about S3](etcd-is-not-as-we-assumed.md)
 - [Losing etcd lost published proofs, although the bucket was whole](etcd-loss-loses-published-proofs.md)
 - [An etcd disk of an earlier version and an earlier cluster stopped the others](etcd-nameless-disk.md)
 - [etcd listened everywhere, with no credential](etcd-open-to-all.md)
@@ -246,10 +249,12 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [A mended proof was lost again once it was archived](mended-proof-lost-again.md)
 - [`proof --proof /dev/stdout` gave a corrupt proof](message-in-the-proof.md)
 - [Three wrong files still got messages that hid the cause](messages-hide-a-wrong-file.md)
+- [Messages repeated keys and tokens](messages-repeat-secrets.md)
 - [A revocation did not reach a container that had the tenants file mounted by itself](mounted-tenants-file.md)
 - [A worker whose record was moved away missed payslips](moved-record-loses-payslips.md)
 - [A trial that had become needless held up a receipt](needless-trial-holds-a-receipt.md)
 - [A new job waited ten seconds for workers who had gone](new-job-waits-for-former-workers.md)
+- [After a change of leader, tenants that send JSON waited for most of a minute](new-leader-compiles-again.md)
 - [A new leader let tenants take the room of the bucket's reserve](new-leader-forgets-the-reserve.md)
 - [A leader that took over a backlog published nothing for a minute](new-leader-plans-for-each-task.md)
 - [Another service's backup was served after a restore on a new machine](new-machine-takes-any-backup.md)
@@ -275,6 +280,7 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [Three keys spoiled nine attempts](one-key-spoils-many-attempts.md)
 - [One liar's false lots made many bundles at once](one-liar-many-bundles.md)
 - [One lie could cost a key its stake in two contracts](one-lie-costs-two-stakes.md)
+- [One request that S3 never answered held a tenant for 17 s](one-lost-request-holds-a-tenant.md)
 - [One job froze the fleet, even once it was cancelled](one-request-freezes-the-fleet.md)
 - [One tag named two chunk functions](one-tag-two-functions.md)
 - [One verdict that could not be shown hid all before it](one-verdict-hides-the-earlier.md)
@@ -425,6 +431,7 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [A run saw the end of a stretch too late](stretch-ends-unseen.md)
 - [`submit` was refused a witness that an earlier version took](submit-does-not-fall-back.md)
 - [`submit` failed while its circuit was mended](submit-while-mending.md)
+- [A new leader deleted old marks before it led](takeover-deletes-old-marks.md)
 - [After the key for receipts changed, `tally --paid` never passed again](tally-after-a-new-key.md)
 - [`tally` passed a feed without its first receipts](tally-with-empty-paid.md)
 - [One tenant could fill etcd, or stall the core](tenant-fills-etcd.md)
