@@ -24,7 +24,7 @@ So a payslip has the time in `terms.first_receipt`, which was always zero there.
 | At the block of its post, once that is confirmed | No run could be counted until the chain's confirmed time had passed its start. That is 13 minutes under `finalized`, and for ever on a chain that makes blocks only on demand. |
 | **At the market's start,** which the post states | Nothing waits. It is also what the operator expects of a restart. |
 
-No confirmation is needed, because each post takes the nonce of the block that it was worked out from. Its sums and its list stand or fall together, and the next post extends the list that is really there.
+No confirmation is needed, because each post takes the nonce of the block that it was worked out from. Its sums and its list stand or fall together, and the next post extends the list that is really there, [with the changes that the books have made since](bugs/reorganization-undoes-a-price.md).
 The books keep the list for each root, and price every entry again when the contract shows another. That is one pass over the entries for each change of price.
 A change never begins before a run that was posted, so a market with a slow clock takes no pay back.
 

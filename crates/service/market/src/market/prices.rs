@@ -51,6 +51,14 @@ impl Prices {
         from
     }
 
+    /// Whether this is the `earlier` list, with any later changes.
+    pub(super) fn extends(&self, earlier: &Self) -> bool {
+        let next = self.changes.get(earlier.changes.len());
+        self.numbered == earlier.numbered
+            && self.changes.starts_with(&earlier.changes)
+            && next.map_or(self.latest, |it| it.1) == earlier.latest
+    }
+
     /// That of a run which began at this time, unless the list lacks it.
     pub(super) fn at(&self, began: u64) -> Option<u128> {
         let next = self.changes.get(self.changes.partition_point(|it| it.0 <= began));

@@ -29,7 +29,8 @@ pub(super) fn numbered(change: &WriteTransaction) -> Result<Vec<Row>> {
 }
 
 impl Books {
-    /// `None` if the books lack the post with this root.
+    /// `None` if the books lack the post with this root. A post that is mined late, or that a
+    /// reorganization brings back, undoes no change that was made after it.
     pub(in crate::market) fn prices_after(&self, root: B256) -> Result<Option<Prices>> {
         let books = self.read()?;
         let lists = books.open_table(LISTS)?;
@@ -37,7 +38,10 @@ impl Books {
             None if books.open_table(SHEETS)?.get(root.0)?.is_some() => lists.get([0; 32])?,
             json => json,
         };
-        Ok(json.map(|json| serde_json::from_slice(json.value())).transpose()?)
+        let Some(json) = json else { return Ok(None) };
+        let own = serde_json::from_slice(json.value())?;
+        let current = in_force(&books.open_table(IN_FORCE)?)?;
+        Ok(Some(if current.extends(&own) { current } else { own }))
     }
 
     /// The contract's last post has this root, and the next is to have these prices.

@@ -271,6 +271,28 @@ fn a_run_has_the_price_of_its_start_whenever_it_is_read_and_whichever_post_is_th
 }
 
 #[test]
+fn a_change_of_price_outlasts_an_earlier_post_that_is_mined_late_or_comes_back() {
+    let dir = tempfile::tempdir().unwrap();
+    let books = started(dir.path(), 10);
+    let sheets = [1, 2].map(|wei| Sheet::new([(WORKER, U256::from(wei))].into(), None));
+    sheets.iter().for_each(|sheet| books.keep(sheet, &list(10, &[])).unwrap());
+    let [mined, pending] = sheets.map(|it| it.root());
+    books.count_by(mined, &list(10, &[(300, 5), (400, 7)])).unwrap();
+    let all = timed(0.into(), &[(1, 299), (2, 300), (3, 400)]);
+    assert_eq!(read(&books, 0.into(), &all).unwrap(), 100 + 50 + 70);
+    for root in [pending, B256::ZERO] {
+        books.count_by(root, &books.prices_after(root).unwrap().unwrap()).unwrap();
+        assert_eq!(earned(&books), 100 + 50 + 70);
+    }
+    // A post with another list still has the last word.
+    for other in [list(9, &[]), list(10, &[(300, 6)]), list(10, &[(301, 5)])] {
+        let sheet = Sheet::new(Earned::new(), other.seal().or(Some(POST)));
+        books.keep(&sheet, &other).unwrap();
+        assert_eq!(books.prices_after(sheet.root()).unwrap(), Some(other));
+    }
+}
+
+#[test]
 fn books_of_507f417b_keep_each_price_and_give_them_to_books_that_are_rebuilt() {
     let dir = tempfile::tempdir().unwrap();
     let (books, all) = (Books::open(dir.path(), "one").unwrap(), page(1, 0.into(), &[1, 2, 3, 4]));
