@@ -32,4 +32,7 @@ The URLs of coordinators and stores are refused if they have a user or a passwor
 
 **What is left.** A secret of under 16 characters is not searched for, since a message may have any short word. No message is known to quote one. A password that is given in place of `--password-file` is repeated as a path.
 
+A later test found that `identity` still repeated a key that was given in place of its file, since only options were searched. It now refuses that.
+A token that is left astray on a command line is hidden only if it is hexadecimal, as those of `configure` and `token` are.
+
 **Tests.** `cli/tests/secrets.rs`.

@@ -50,11 +50,9 @@ impl Secrets {
     fn add(&mut self, option: &Arg, value: &str) {
         self.add_evident(value);
         let (value, name) = (value.trim(), option.get_long().unwrap_or_default());
-        let digits = value.trim_start_matches("0x");
-        let is_key = digits.len() == 64 && digits.bytes().all(|it| it.is_ascii_hexdigit());
         // A key may be given in place of its file.
-        if is_key && (option.is_hide_env_values_set() || name.contains("key")) {
-            self.0.push(digits.into());
+        if option.is_hide_env_values_set() || name.contains("key") {
+            self.0.extend(key_digits(value).map(String::from));
         }
         if option.is_hide_env_values_set() {
             let address = value.split_once("://").map_or(value, |it| it.1);
@@ -83,6 +81,12 @@ impl Secrets {
         self.0.dedup();
         self
     }
+}
+
+/// Those of a word that could be a private key.
+pub fn key_digits(word: &str) -> Option<&str> {
+    let digits = word.trim_start_matches("0x");
+    (digits.len() == 64 && digits.bytes().all(|it| it.is_ascii_hexdigit())).then_some(digits)
 }
 
 /// Those that the option has in its variable, and among the `words`.

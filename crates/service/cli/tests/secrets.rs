@@ -109,6 +109,7 @@ async fn nor_does_an_error() {
             "$SP judge --key $KEY --url http://$NODE --token t --market-url http://$NODE",
             "no key at",
         ),
+        ("$SP identity 0x$KEY", "not the key"),
         ("$SP receipts --url http://me:7c7c7c@$NODE --token $KEY", "no user or password"),
         (&format!("$SP found {stores} http://id:7c7c7c@$NODE"), "a user or a password"),
         (

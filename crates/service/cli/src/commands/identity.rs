@@ -1,10 +1,11 @@
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use serde_json::json;
 use shardproof_protocol::{Identity, KeyFile};
 
 use crate::output::{Outcome, Output};
+use crate::secrets::key_digits;
 
 /// Print the address of a worker's, a market's or the coordinators' key.
 #[derive(clap::Args)]
@@ -20,6 +21,8 @@ pub struct Args {
 }
 
 pub fn run(Args { key, create }: Args, output: Output) -> Result<Outcome> {
+    let is_the_key = !key.exists() && key.to_str().and_then(key_digits).is_some();
+    ensure!(!is_the_key, "give the file that holds the key, and not the key");
     let identity = if create { Identity::load_or_create(&key) } else { Identity::load(&key) }?;
     output.yes(json!({ "address": identity.address() }), identity.address())
 }
