@@ -1,9 +1,10 @@
 //! The service that a client has first heard from. It then names that one in each call, and any other
 //! refuses the call.
 
+use std::collections::BTreeSet;
 use std::fs;
-use std::path::PathBuf;
-use std::sync::OnceLock;
+use std::path::{Path, PathBuf};
+use std::sync::{Once, OnceLock};
 
 use reqwest::{RequestBuilder, Response};
 use shardproof_circuit::Digest;
@@ -14,21 +15,29 @@ use crate::{ClientConfig, Error};
 
 pub(crate) struct KnownService {
     id: OnceLock<Id>,
-    /// One for each URL, or none without a cache. A new service at an old URL has new tokens, and so
-    /// new files. Nothing fails if they cannot be used.
+    /// One for each URL and a last for their list, or none without a cache. A new service at an old
+    /// URL has new tokens, and so new files. Nothing fails if they cannot be used.
     files: Vec<PathBuf>,
+    saved: Once,
 }
 
 impl KnownService {
-    /// Fails if the cache shows that the URLs are of several services.
+    /// A list that has been used keeps its service, whatever has since answered at one of its URLs, as
+    /// a rehearsal does. A new list fails if the cache shows that its URLs are of several services.
     pub fn open(ClientConfig { urls, token, cache, .. }: &ClientConfig) -> Result<Self, Error> {
-        let name = |url: &String| {
-            let digest = Digest::of(format!("{} {token}", url.trim_end_matches('/')).as_bytes());
+        let urls = Vec::from_iter(urls.iter().map(|url| url.trim_end_matches('/')));
+        let list = Vec::from_iter(BTreeSet::from_iter(urls.clone())).join(",");
+        let name = |urls: &str| {
+            let digest = Digest::of(format!("{urls} {token}").as_bytes());
             Some(cache.as_ref()?.join(format!("service-{digest}")))
         };
-        let known = Self { id: OnceLock::new(), files: urls.iter().flat_map(name).collect() };
+        let files = urls.iter().copied().chain([&*list]).flat_map(name).collect();
+        let known = Self { id: OnceLock::new(), files, saved: Once::new() };
+        if let Some(id) = known.files.last().and_then(|file| read(file)) {
+            return Ok(Self { id: id.into(), ..known });
+        }
         for (url, file) in urls.iter().zip(&known.files) {
-            if let Some(id) = fs::read_to_string(file).ok().and_then(|id| id.parse().ok()) {
+            if let Some(id) = read(file) {
                 known.learn(id).map_err(|refusal| known.explain(url, refusal))?;
             }
         }
@@ -43,18 +52,21 @@ impl KnownService {
     /// no service, so their answers are checked here.
     pub fn check(&self, index: usize, answer: Response) -> Result<Response, Error> {
         let id = answer.headers().get(SERVICE_HEADER).and_then(|id| id.to_str().ok()?.parse().ok());
-        let (Some(id), is_first) = (id, self.id.get().is_none()) else { return Ok(answer) };
+        let Some(id) = id else { return Ok(answer) };
         self.learn(id)?;
-        if let Some(file) = self.files.get(index).filter(|_| is_first) {
-            file.parent().map(fs::create_dir_all);
-            drop(fs::write(file, id.to_string()));
-        }
+        self.saved.call_once(|| {
+            let files = self.files.get(index).into_iter().chain(self.files.last());
+            for file in files.filter(|file| read(file) != Some(id)) {
+                file.parent().map(fs::create_dir_all);
+                drop(fs::write(file, id.to_string()));
+            }
+        });
         Ok(answer)
     }
 
     /// Says where a refusal as the wrong service came from, and how to make this client forget.
     pub fn explain(&self, url: &str, refusal: ApiError) -> Error {
-        let files = self.files.iter().filter(|file| file.exists());
+        let files = BTreeSet::from_iter(self.files.iter().filter(|file| file.exists())).into_iter();
         let files = Vec::from_iter(files.map(|file| file.display().to_string())).join(" and ");
         let cure = if files.is_empty() { files } else { format!(", after you remove {files}") };
         ApiError::new(ErrorCode::WrongService, format!("{url}: {refusal}{cure}")).into()
@@ -66,4 +78,8 @@ impl KnownService {
             known => Err(ApiError::wrong_service(id, known)),
         }
     }
+}
+
+fn read(file: &Path) -> Option<Id> {
+    fs::read_to_string(file).ok()?.parse().ok()
 }

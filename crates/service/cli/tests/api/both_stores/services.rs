@@ -132,6 +132,36 @@ async fn a_rehearsal_is_another_service_and_stores_that_replace_the_former_are_n
     }
 }
 
+/// The commands have the URLs of two regions, and a drill is held in the second.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_rehearsal_at_one_of_its_urls_does_not_take_a_list_from_production() {
+    let folder = configured();
+    let production = Single::leading(&folder, "--found --dir @production").await;
+    folder.run(0, "backup --dir production --out backup");
+    folder.run(0, "restore --dir spare --from backup --rehearsal");
+    let spare = Single::leading(&folder, "--dir @spare").await;
+    let token = tenant(&folder, "alice", &[]).token;
+    let skip = |status, urls: &str, batch: u32| {
+        folder.run(
+            status,
+            &format!("skip --url {urls} --token {token} --cache cache --batch {batch}"),
+        );
+    };
+    let both = format!("{},{}", production.url, spare.url);
+    skip(0, &production.url, 0);
+    skip(0, &both, 1);
+    skip(0, &spare.url, 0);
+    skip(0, &both, 2);
+    production.process.kill();
+    skip(2, &both, 3);
+
+    spare.process.kill();
+    fs::remove_dir_all(folder.path("spare")).unwrap();
+    folder.run(0, "restore --dir spare --from backup --replace");
+    spare.process.restart().unwrap();
+    skip(0, &both, 0);
+}
+
 /// The second has a new folder and new addresses, and is in use. Bob is in cell 1 of each.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_late_client_of_any_cell_stops_a_service_that_was_founded_again() {
