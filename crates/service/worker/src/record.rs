@@ -226,6 +226,12 @@ impl Record {
         self.accounts.iter().filter(|(_, it)| owes(it)).map(|(&cell, _)| cell).collect()
     }
 
+    /// The cells in whose feeds it has a place.
+    pub fn cells(&self) -> Vec<u32> {
+        let known = self.accounts.iter().filter(|(_, it)| !it.place.history.is_empty());
+        known.map(|(&cell, _)| cell).collect()
+    }
+
     /// Writes the answers that are not in the file yet.
     pub fn flush(&mut self) {
         self.add(0, Mail::default());

@@ -70,14 +70,38 @@ impl Errand {
         }
     }
 
+    /// Whether the cell has another history than the worker knows, or `None` if nobody leads it. The
+    /// call names no place, so the leader reads no receipt for it.
+    pub async fn finds_a_restore(&self, coordinators: &[Arc<Dialer>]) -> Option<bool> {
+        for dialer in coordinators {
+            let first = async {
+                let (_line, mut mail) = self.open(dialer, pb::Cursor::default()).await.ok()?;
+                mail.message().await.ok()?
+            };
+            if let Ok(Some(mail)) = timeout(LONGEST_VISIT, first).await {
+                return Some(mail.history != self.place.history);
+            }
+        }
+        None
+    }
+
     async fn catch_up(&self, dialer: &Dialer) -> Result<()> {
-        let line = dialer.dial().await?;
-        let mut call = line.login.call(self.place.clone());
-        call.metadata_mut().insert(CELL_HEADER, self.cell.into());
-        let mut client = line.client.clone().max_decoding_message_size(MAX_MAIL_BYTES);
-        self.pass_on_arrears(&mut client.notes(call).await?.into_inner()).await?;
+        let (line, mut mail) = self.open(dialer, self.place.clone()).await?;
+        self.pass_on_arrears(&mut mail).await?;
         self.inquire(line, &self.inquiries.first).await;
         Ok(())
+    }
+
+    async fn open(
+        &self,
+        dialer: &Dialer,
+        place: pb::Cursor,
+    ) -> Result<(Line, Streaming<pb::Mail>)> {
+        let line = dialer.dial().await?;
+        let mut call = line.login.call(place);
+        call.metadata_mut().insert(CELL_HEADER, self.cell.into());
+        let mut client = line.client.clone().max_decoding_message_size(MAX_MAIL_BYTES);
+        Ok((line, client.notes(call).await?.into_inner()))
     }
 
     /// Inquiries come after these, since a run that is called closed is no longer searched for.

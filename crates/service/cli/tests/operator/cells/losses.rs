@@ -88,6 +88,34 @@ async fn accepted_work_in_a_cell_that_was_given_up_is_owed() {
     assert_eq!(service.check(0, "claim claim.json --receipts feed.json")["owed"][0]["lost"], true);
 }
 
+/// The only worker has its payslip, so cell 0 owes it nothing when it moves to cell 1.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_worker_hears_that_a_cell_which_it_has_left_has_lost_its_receipt() {
+    let service = Service::start(2, 1).await;
+    let (coordinator, folder) = (&service.cluster.coordinators[0], &service.folder);
+    let worker = &service.cluster.fleet.workers()[0].process;
+    folder.run(0, &format!("backup {STORES} --out backup"));
+    let dir = fs::read_dir(folder.path("workers")).unwrap().next().unwrap().unwrap().path();
+    let record = || fs::read_to_string(dir.join(RECORD_FILE)).unwrap_or_default();
+    for cell in 0..2 {
+        service.prove(cell).await;
+        until("its payslip", async || record().matches("payslip").count() > cell as usize).await;
+    }
+
+    coordinator.process.kill();
+    worker.kill();
+    fs::write(dir.join("cell"), "1").unwrap();
+    fs::remove_dir_all(&coordinator.disk).unwrap();
+    folder.run(0, &format!("restore {STORES} --from backup --replace"));
+    coordinator.process.restart().unwrap();
+    worker.restart().unwrap();
+    until("both runs to be closed", async || record().matches("\"closed\"").count() >= 2).await;
+    service.save("feed.json", &service.call(0, "receipts"));
+    service.check(0, &format!("earnings --dir {} --claim claim.json", dir.display()));
+    let claim = service.check(0, "claim claim.json --receipts feed.json");
+    assert_eq!(claim["owed"].as_array().unwrap().len(), 2, "{claim}");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_restored_service_looks_for_other_cells_before_it_serves_a_feed_and_only_once() {
     let service = Service::start_with(1, 1, |plan| {
