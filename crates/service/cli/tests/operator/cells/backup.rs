@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use serde_json::{Value, json};
+use serde_json::Value;
 
 use super::{Service, places};
 
@@ -61,15 +61,20 @@ async fn one_backup_brings_back_every_cell_or_else_none() {
     }
     assert_eq!(service.call(1, "receipts --resume paid.json")["forked_at"], "1,1,1");
     workers.iter().for_each(|worker| worker.process.restart().unwrap());
-    service.await_receipts(2, 2).await;
+    // The run that was live gets a second receipt, and its job a fresh run.
+    service.await_receipts(2, 3).await;
     service.prove(0).await;
     // Cell 1 is still behind the market's files, and must not hold up the pay of the others.
     let from = service.call(1, "receipts --resume paid.json")["forked_at"].clone();
     let new = service.call(0, &format!("receipts --from {}", from.as_str().unwrap()));
-    assert!(places(&new).contains(&(0, 1)));
+    assert_eq!(places(&new), [(0, 1), (2, 1), (2, 2)].into());
     service.save("new.json", &new);
     let due = service.check(0, "tally new.json --paid paid.json");
-    assert_eq!(due["runs"], json!([new[0]["receipt"]["receipt"]["run"]]));
+    let mut unpaid = [0, 2].map(|at| new[at]["receipt"]["receipt"]["run"].as_str());
+    unpaid.sort();
+    let mut listed = Vec::from_iter(due["runs"].as_array().unwrap().iter().map(Value::as_str));
+    listed.sort();
+    assert_eq!(listed, unpaid);
 }
 
 #[tokio::test(flavor = "multi_thread")]
