@@ -135,6 +135,7 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [A setup with a trapdoor passed for the Hermez ceremony](forged-setup.md)
 - [With many uploads open, granted URLs escaped the quota](forgotten-upload-is-granted-again.md)
 - [A store of format 6 that had lost a record was not taken over](format-6-with-a-lost-record.md)
+- [A worker never heard that a former cell had lost its receipts](former-cell-loses-a-receipt.md)
 - [A bucket's former owner went on serving stale answers](former-owner-serves-stale.md)
 - [A forwarded stream stayed with a frozen leader](forwarded-stream-outlives-its-leader.md)
 - [Forwarding used up a coordinator's ports](forwarding-runs-out-of-ports.md)
@@ -327,6 +328,7 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [Production's market owed a rehearsal's payslips](rehearsal-payslip-gives-a-claim.md)
 - [A confirmed rehearsal replaced production's results](rehearsal-replaces-production.md)
 - [A coordinator that had seen a rehearsal stopped production](rehearsal-stops-production.md)
+- [One call to a rehearsal made the commands refuse production](rehearsal-takes-a-list-of-urls.md)
 - [The relay called a batch accepted that was not on the chain](relay-accepts-another-statement.md)
 - [The relay paid for failing transactions without end](relay-burns-gas.md)
 - [The relay called a span a batch](relay-calls-a-span-a-batch.md)

@@ -20,7 +20,7 @@ A rehearsal has production's deployment and tokens, and a batch that is acknowle
 
 The service must check, and not only the client: by the time of the answer, the batch is acknowledged. A standby refuses a call that names a service at once. Otherwise it could be elected between the check and the handler.
 
-**The commands** are a new process each time, so they keep the id in `--cache`, in a file for the URL that answered and the token. Without the token in the name, each new `shardproof up` on port 7400 would be refused. With one file for the whole list, adding a URL would forget the service.
+**The commands** are a new process each time, so they keep the id in `--cache`, in a file for the URL that answered and the token. Without the token in the name, each new `shardproof up` on port 7400 would be refused. With only a file for the whole list, adding a URL would forget the service. [Without one](rehearsal-takes-a-list-of-urls.md), a rehearsal spoils production's list.
 
 **Cost.** After a fresh start with the same tokens, clients must be restarted, and the commands' file removed. The error names it. Until cell 0's leader is upgraded, the other cells name no service.
 
