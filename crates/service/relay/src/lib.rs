@@ -16,6 +16,7 @@ mod relay;
 mod rewinds;
 mod signer;
 mod thrift;
+mod voiding;
 
 use async_recursion::async_recursion as boxed;
 use std::num::NonZero;

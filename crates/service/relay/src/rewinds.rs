@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use alloy_primitives::B256;
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use shardproof_client::{Client, Error};
 use shardproof_protocol::api::{ErrorCode, Generation};
 use tokio::time::timeout;
@@ -14,12 +14,22 @@ const ANSWER_WITHIN: Duration = Duration::from_secs(10);
 /// So many of a generation's proofs are compared. The first is the one, unless it was passed over.
 const COMPARED: usize = 16;
 
+/// The lowest batch that the rewinds of `these` withdraw, but for those that `others` have too.
+fn lowest_rewind(these: &[Generation], others: &[Generation]) -> Option<u64> {
+    let own = these.iter().filter(|it| !others.contains(it));
+    own.filter_map(|it| it.withdrawn).map(|it| it.from_batch).min()
+}
+
 pub(crate) struct Rewinds<'a> {
     /// It reads the series that is posted.
     client: &'a Client,
     of_spans: bool,
-    /// As they were before any of the queued proofs was read. Empty until they are read.
+    /// As they were last read.
     generations: Vec<Generation>,
+    /// Whether that was before any of the queued proofs was read.
+    are_read: bool,
+    /// The lowest batch of the rewinds that a restore has lost, until a later one reaches it.
+    lost: Option<u64>,
     /// The latest that the service has ever shown.
     highest: u64,
     /// The statement that was last found to be withdrawn, and what is said of it.
@@ -28,21 +38,26 @@ pub(crate) struct Rewinds<'a> {
 
 impl<'a> Rewinds<'a> {
     pub(crate) fn new(client: &'a Client, of_spans: bool) -> Self {
-        Self { client, of_spans, generations: Vec::new(), highest: 0, found: None }
+        let generations = Vec::new();
+        Self { client, of_spans, generations, are_read: false, lost: None, highest: 0, found: None }
     }
 
     /// The one that the queued proofs are of.
     pub(crate) fn present(&self) -> Option<u64> {
-        self.generations.last().map(|it| it.number)
+        self.generations.last().filter(|_| self.are_read).map(|it| it.number)
     }
 
     /// They must be read again, before any proof is.
     pub(crate) fn forget(&mut self) {
-        (self.generations, self.found) = (Vec::new(), None);
+        (self.are_read, self.found) = (false, None);
     }
 
     pub(crate) async fn read(&mut self) -> Result<(), Error> {
-        self.generations = self.client.generations().await?;
+        let now = self.client.generations().await?;
+        let lost = self.lost.into_iter().chain(lowest_rewind(&self.generations, &now)).min();
+        let since = lowest_rewind(&now, &self.generations);
+        self.lost = lost.filter(|&lost| since.is_none_or(|it| it > lost));
+        (self.generations, self.are_read) = (now, true);
         self.highest = self.highest.max(self.present().unwrap_or(0));
         Ok(())
     }
@@ -67,6 +82,12 @@ impl<'a> Rewinds<'a> {
              proofs may be withdrawn ones. Nothing is posted until it has made its lost `start` or \
              `rewind` again, with `--generation {highest}`"
         );
+        if let Some(batch) = self.lost {
+            bail!(
+                "a restore has lost a rewind to batch {batch}, so the proofs from there on may be \
+                 withdrawn ones. Nothing is posted until the tenant rewinds to that batch again"
+            );
+        }
         Ok(())
     }
 

@@ -1,6 +1,7 @@
 //! The relay follows a start at a later batch, and posts no withdrawn proof.
 
 use serde_json::json;
+use shardproof_lab::process::Process;
 use shardproof_protocol::api::{SpanMode, SpanRange, SpanSettings};
 
 use crate::let_relays_look;
@@ -69,6 +70,17 @@ async fn a_queued_proof_is_not_posted_once_it_is_withdrawn() {
     rig.expect(&[1]).await;
 }
 
+/// The waiting post is never mined, and the batch that replaces its own is.
+async fn expect_outbid(rig: &Rig, relay: &Process) {
+    eventually("it is outbid", async || said(relay).contains("replaces it")).await;
+    rig.anvil.mine(1).await;
+    assert_eq!((rig.anvil.sent(1).await, rig.anvil.accepted().await.len()), (1, 0));
+
+    rig.anvil.call("evm_setAutomine", json!([true])).await;
+    prove(rig, 0, 1).await;
+    rig.expect(&[1]).await;
+}
+
 #[tokio::test]
 async fn a_post_that_waits_to_be_mined_is_replaced() {
     let rig = with_rival_steps().await;
@@ -77,13 +89,30 @@ async fn a_post_that_waits_to_be_mined_is_replaced() {
     let relay = rig.relay("relay", 1, "--confirmations 1");
     rig.anvil.await_waiting(1).await;
     rig.client.rewind(0).await.unwrap();
-    eventually("it is outbid", async || said(&relay).contains("replaces it")).await;
-    rig.anvil.mine(1).await;
-    assert_eq!((rig.anvil.sent(1).await, rig.anvil.accepted().await.len()), (1, 0));
+    expect_outbid(&rig, &relay).await;
+}
 
-    rig.anvil.call("evm_setAutomine", json!([true])).await;
-    prove(&rig, 0, 1).await;
-    rig.expect(&[1]).await;
+/// A node puts the transactions of a dropped block back in its pool.
+#[tokio::test]
+async fn so_is_one_that_a_reorganization_has_undone() {
+    let rig = with_rival_steps().await;
+    let before = rig.anvil.call("evm_snapshot", json!([])).await;
+    prove(&rig, 0, 0).await;
+    let relay = rig.relay("relay", 1, "--confirmations 1");
+    eventually("it is mined", async || said(&relay).contains("batch 0 accepted")).await;
+    let block = rig.anvil.call("eth_getBlockByNumber", json!(["latest", false])).await;
+    let hash = &block["transactions"][0];
+    let post = rig.anvil.call("eth_getRawTransactionByHash", json!([hash])).await;
+    rig.client.rewind(0).await.unwrap();
+    eventually("it says so", async || said(&relay).contains("the tenant has withdrawn")).await;
+
+    relay.freeze();
+    rig.anvil.call("evm_revert", json!([before])).await;
+    rig.anvil.call("evm_setAutomine", json!([false])).await;
+    rig.anvil.mine(2).await;
+    rig.anvil.call("eth_sendRawTransaction", json!([post])).await;
+    relay.thaw();
+    expect_outbid(&rig, &relay).await;
 }
 
 #[tokio::test]
@@ -133,6 +162,15 @@ async fn nor_is_a_proof_posted_that_a_restore_has_brought_back() {
     rig.anvil.mine(2).await;
     relay.thaw();
     eventually("it says so", async || said(&relay).contains("back from generation 1 to 0")).await;
+    let_relays_look(&rig).await;
+    assert_eq!(rig.anvil.accepted().await, []);
+
+    // This one leaves batch 0 standing.
+    assert_eq!(rig.client.rewind(1).await.unwrap().number, 2);
+    let has_decided = async || {
+        said(&relay).contains("lost a rewind to batch 0") || !rig.anvil.accepted().await.is_empty()
+    };
+    eventually("it decides", has_decided).await;
     let_relays_look(&rig).await;
     assert_eq!(rig.anvil.accepted().await, []);
 
