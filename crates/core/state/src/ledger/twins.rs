@@ -8,7 +8,7 @@ use shardproof_protocol::JobName;
 use super::Ledger;
 use crate::{
     proofs::Proved,
-    records::{JobRecord, Statement},
+    records::{JobRecord, Stage, Statement},
 };
 
 impl Ledger {
@@ -66,12 +66,19 @@ impl Ledger {
         }
     }
 
+    /// The run gets a new id. The metadata store may lose this commit after a challenge has left, and
+    /// the id under which the job has waited would then begin a second time.
     pub(super) fn promote(&mut self, name: JobName) {
-        let JobName { tenant, batch, run } = name.clone();
+        let JobName { tenant, batch, .. } = name.clone();
         let job = JobRecord { follows: false, ..self.tenants[&tenant].jobs[&batch].clone() };
-        if let Some(starts) = self.run_or_fail(name, &job) {
+        if let Some((mut spec, manifest)) = self.run_or_fail(name, &job) {
+            let run = self.fresh_id();
+            spec.job.run = run;
             tracing::info!(tenant, batch, %run, "it no longer waits for a twin, a span or receipts");
-            self.record(&tenant, batch, job, Vec::new(), Some(starts));
+            let job = JobRecord { stage: Stage::Live { run }, ..job };
+            self.record(&tenant, batch, job, Vec::new(), Some((spec, manifest)));
+            // The time that it has left is noted under its id.
+            self.next_noting = self.now;
         }
     }
 }

@@ -39,3 +39,21 @@ fn one_twin_runs_and_the_next_takes_over_whenever_the_leader_changes() {
         assert_eq!(runs_and_twin(core, store, 1), (1, Some(0)));
     }
 }
+
+/// Its first challenges may leave before a mark holds its start, so its id cannot be an older one.
+#[test]
+fn a_twin_whose_start_was_lost_with_the_metadata_store_gets_another_run() {
+    let ((mut core, cut), mut marked) = (core_with_a_circuit(), Store::default());
+    for batch in [0, 1] {
+        submit_statement(&mut core, &cut, batch, 7);
+    }
+    marked.follow(&mut core);
+    let [lost, again] = [core, marked.elect(SECOND, &cut).unwrap()].map(|mut core| {
+        let mut store = marked.clone();
+        core.ledger(|l| l.cancel("tenant", 0)).unwrap();
+        store.follow(core.at(2 * SECOND));
+        crate::trailing::runs(&store)
+    });
+    assert_eq!((lost.len(), again.len()), (1, 1));
+    assert_ne!(lost, again);
+}
