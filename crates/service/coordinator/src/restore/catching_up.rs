@@ -103,8 +103,6 @@ impl CatchUp {
                 .is_some_and(|it| lineage(tenant).stands(it) && is_archived(tenant, it.batch)),
             ["receipt", number] => number.parse().is_ok_and(|number: u64| number < shelved),
             ["run" | "entry" | "unsolved", run, ..] => is_over(run),
-            // Its id may since have named a job, whose folder has been collected.
-            ["upload", _] => true,
             _ => false,
         };
         let floor = |(tenant, &batch): (&String, &u64)| {

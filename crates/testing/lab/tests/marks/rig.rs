@@ -57,7 +57,7 @@ pub struct Site {
     pub bucket: Bucket,
     pub metadata: Arc<dyn Metadata>,
     pub policy: Policy,
-    cut: Arc<Fixture>,
+    pub cut: Arc<Fixture>,
     _dir: TempDir,
 }
 

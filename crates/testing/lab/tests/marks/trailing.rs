@@ -4,15 +4,16 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::join_all;
-use shardproof_coordinator::records::key;
+use shardproof_coordinator::records::{Statement, key};
 use shardproof_coordinator::time::{SECOND, Time};
+use shardproof_coordinator::{Restore, host::OperatingSystem};
 use shardproof_protocol::{Id, Order, Request};
 use shardproof_store::{MARKS, REBUILT, Term, Write};
 use tokio::time::{Instant, sleep};
 
 use crate::bucket::Fate;
 use crate::overlap::marking_term;
-use crate::rig::{Orders, Site, TENANT, eventually, published, truth};
+use crate::rig::{CIRCUIT, Orders, Site, TENANT, eventually, published, truth};
 
 const LAG: Time = 2 * SECOND;
 
@@ -129,6 +130,31 @@ async fn a_run_that_may_be_ahead_starts_afresh_once_a_leader_has_rebuilt_the_rec
         };
         assert_eq!(goes_on_after(&site, rebuild).await, lag == 0);
     }
+}
+
+/// The store may have lost its submission, and a run with its id may have sent challenges.
+#[tokio::test(start_paused = true)]
+async fn no_upload_outlasts_a_restore_from_a_store_that_is_later_than_the_marks() {
+    let site = with_lag(LAG).await;
+    site.lead(async |leader| {
+        site.register(&leader, TENANT, CIRCUIT).await;
+        let public = site.cut.public.clone();
+        leader.open(TENANT, 0, Statement::new(CIRCUIT, 1, &public), public, None).await.unwrap();
+    })
+    .await;
+    let uploads_are = async |count| {
+        site.lead(async |leader| {
+            assert_eq!(leader.open_uploads(TENANT).await.unwrap().len(), count)
+        })
+        .await
+    };
+    uploads_are(1).await;
+    let term = site.metadata.lead("").await.unwrap();
+    let restore = Restore { replace: true, ..Restore::default() };
+    let outcome = restore.run(term.clone(), site.bucket.blobs(), &OperatingSystem).await;
+    assert!(outcome.unwrap().restored);
+    term.resign().await;
+    uploads_are(0).await;
 }
 
 /// Both copies of a record.
