@@ -27,7 +27,7 @@ We chose by reading, and measured none.
 | a list | the same, and leaves out what the bucket refuses |
 | the operator's counts and timelines | nothing, and leaves out what no mark holds |
 
-So a new call does not compile until its author has chosen, and `grep provisional` lists every answer that the loss of the metadata store can take back. No call's behaviour changed.
+So a new call does not compile until its author has chosen, and `grep provisional` lists every call's answer that the loss of the metadata store can take back. No call's behaviour changed.
 
 ## What it does not do
 
