@@ -40,7 +40,28 @@ If an old snapshot of etcd is put back, it is refused once the bucket has a late
 ## What it gains
 
 In virtual time, with marks of 100 ms, a lone job waits for one after its acknowledgement, where it waited for one at each barrier. With marks of 25 ms and 500 callers a second, at most 12 are written a second, and no caller waits over 130 ms. Both are tests in the lab's `marks/trailing.rs`.
-**The finished change has not been timed on real stores.** The table above is the prototype's, which had no bound and no recovery.
+
+On real stores, d3162b20 ran [the taped load](where-the-time-goes.md#after-the-bucket-left-the-barrier) at 15 batches a second on 32 cores, with stragglers, liars and churn. It ran three times with its default, each followed by a run with `--coordinator-flags "--mark-lag 0"`. The workers are taped. Every proof verified, and blame was exact.
+
+| each run, in order | `--mark-lag 0` | the default, 2 s |
+|---|---|---|
+| Proofs a second | 12.5; 11.3; 11.7 | 16.5; 16.2; 16.8, which is keeping up |
+| From due to fetched: the median, s | 11.4; 14.2; 13.2 | 5.1; 5.8; 5.5 |
+| 99% | 25.7; 30.2; 34.5 | 8.2; 8.7; 8.5 |
+| The slowest | 28.4; 32.5; 35.5 | 9.3; 10.2; 11.0 |
+| Between barriers: the median, ms | 352; 343; 389 | 35; 51; 45 |
+| 99% | 771; 2,595; 770 | 134; 187; 181 |
+| PUTs a job | 28.6; 28.8; 28.4 | 18.5; 18.4; 18.5 |
+| All requests to the bucket | 49.1; 49.5; 49.2 | 37.2; 35.9; 36.5 |
+| A job's CPU in Garage, ms | 430; 433; 438 | 293; 300; 292 |
+| In coordinators | 822; 844; 887 | 778; 803; 784 |
+| In etcd | 99; 102; 105 | 102; 97; 97 |
+| A coordinator's peak MiB | 1,303; 1,178; 1,150 | 1,107; 1,132; 1,125 |
+| One job alone, on a cold fleet, s | 3.3; 2.6; 2.9 | **3.6; 4.1; 2.9** |
+| CPU that the host withheld, % | 0.2; 0.2; 1.5 | 0.4; 2.3; 0.6 |
+
+With `--mark-lag 0`, 1% of the rig's timers ran 32 to 38 ms late, so the lab called it short of CPU.
+Without this change the rate, the waits and the counts of requests are about those of 507f417b. The other changes since then save CPU, but do not keep up without it. The lone job was no faster with it, and we have not traced why.
 
 ## Wrong guesses
 

@@ -73,6 +73,110 @@ A coordinator peaked at 875 MiB. The host withheld 0.2% of the CPU. The rig was 
 
 One cell without faults made 5.3 a second, with a median of 25.8 s and 1.2 s between barriers. Its core thread took 121 ms a job. The host withheld 13% of that run's CPU.
 
+## After the bucket left the barrier
+
+d3162b20 ran in turn with 507f417b, three times each. Both ran under d3162b20's lab, on one tape, so only the coordinators differ. The command is the one above, with `--binaries`. All 600 proofs of every run verified, and blame was exact, with four to seven liars. No server was killed.
+
+| at 15 a second: each run, in order | 507f417b | d3162b20 | limit |
+|---|---|---|---:|
+| Proofs a second | 10.9; 10.4; 11.7 | 16.5; 16.2; 16.8 | 38 |
+| From due to fetched: the median, s | 13.2; 15.2; 11.8 | **5.1; 5.8; 5.5** | 1.56 |
+| 99% | 36.2; 37.0; 27.9 | **8.2; 8.7; 8.5** | |
+| The slowest | 36.9; 40.0; 29.3 | 9.3; 10.2; 11.0 | |
+| The slowest of the first ten seconds, which the rows above leave out | 16.2; 16.6; 16.1 | 13.0; 15.7; 14.8 | |
+| Between barriers: the median, ms | 401; 420; 370 | **35; 51; 45** | |
+| 99% | 823; 690; 688 | 134; 187; 181 | |
+| A job's CPU in coordinators, ms | 1,046; 1,025; 978 | 778; 803; 784 | |
+| In Garage | 500; 449; 435 | 293; 300; 292 | |
+| In etcd | 110; 110; 102 | 102; 97; 97 | |
+| The core threads, ms | 107; 116; 113 | 54; 63; 57 | |
+| PUTs a job | 28.5; 28.3; 28.6 | 18.5; 18.4; 18.5 | |
+| All requests to the bucket | 49.4; 49.1; 49.5 | 37.2; 35.9; 36.5 | |
+| A coordinator's peak MiB | 930; 876; 926 | **1,107; 1,132; 1,125** | |
+| CPU that the host withheld, % | 0.2; 3.9; 0.3 | 0.4; 2.3; 0.6 | |
+| The latest 1% of the workers' timers, ms | 26; 35; 36 | 15; 21; 17 | |
+
+The service now keeps up. Its rate is over 15 because it works off the jobs of the cold start, so that figure is not its capacity, which we did not measure. The lab called the rig short of CPU in all three runs of 507f417b, and in the second of d3162b20.
+
+These are the phases of d3162b20's third run, which has the middle median, in ms.
+
+| phase | barriers | limit | half finished | 90% | the last | the last, in the other two runs | the last, in the slowest 1% of jobs | one request: median; 99% |
+|---|---:|---:|---:|---:|---:|---|---:|---|
+| Before the first request | | 0 | | | 641 | 573; 739 | 597 | |
+| wires | 1 | 952 | 686 | 1,147 | **1,629** | 1,676; 1,657 | 1,956 | 500; 1,776 |
+| lanes | 2 | 118 | 201 | 290 | 419 | 400; 430 | 955 | 96; 255 |
+| helper | 1 | 41 | 80 | 111 | 153 | 147; 150 | 216 | 63; 202 |
+| rounds | 5 | 153 | 315 | 435 | 584 | 573; 605 | 745 | 44; 191 |
+| table | 1 | 20 | 49 | 70 | 93 | 93; 97 | 110 | 27; 181 |
+| fold | 1 | 24 | 52 | 74 | 99 | 98; 102 | 131 | 31; 184 |
+| open | 1 | 253 | 358 | 595 | **796** | 786; 806 | 1,000 | 331; 899 |
+| Between barriers | | 0 | | | 593 | 447; 662 | 662 | 45; 181 |
+| After the last reply | | 0 | | | 529 | 421; 594 | **1,797** | |
+| **All** | 12 | **1,561** | 3,503 | 4,484 | **5,538** | 5,215; 5,844 | 8,169 | |
+
+A job takes 3.5 times the limit, where the aim is twice. The long tail, from 90% to the last, is 1.1 s of 5.5.
+
+| up to the 90%, a job's workers were | 507f417b, first run | d3162b20, three runs |
+|---|---:|---:|
+| waiting for other workers | 17% | **30 to 31%** |
+| computing | 11% | 25 to 26% |
+| waiting for the leader and the stores, between barriers | **58%** | 14 to 19% |
+| sending: the round trip | 7% | 12 to 14% |
+| waiting behind their other requests | 3% | 7 to 8% |
+| waiting to be asked | 3% | 6 to 7% |
+
+| why the last reply was later than the median one | 507f417b, first run | d3162b20, three runs |
+|---|---:|---:|
+| It waited behind its worker's other requests | 44% | **69 to 74%** |
+| It was asked for late | 24% | 18 to 21% |
+| Its worker was further away | 23% | at most 1% |
+| More computing | 6% | 5 to 7% |
+| A straggler's own reply | 2% | 1 to 2% |
+
+Some thread waited for the stores' disk 10 to 11% of the time. Garage's nodes wrote 84 to 97 MB for a job's 5.
+
+### A job's cost in one cell
+
+Each run above was followed by one without faults. All 120 proofs of each verified, the host withheld at most 0.1%, and the rig had CPU to spare. Both commits kept up.
+
+```
+shardproof-lab taped --jobs 120 --rate 3.9 --cpus 0-15:16-23:24-31 --binaries DIR
+```
+
+| at 3.9 a second: each run, in order | 507f417b | d3162b20 | aim |
+|---|---|---|---:|
+| A job's CPU in coordinators and stores, ms | 1,791; 1,907; 1,823 | **1,367; 1,340; 1,454** | half |
+| In coordinators | 944; 1,014; 959 | 809; 801; 864 | |
+| In Garage | 636; 673; 652 | 361; 345; 377 | |
+| In etcd | 211; 220; 212 | 197; 194; 213 | |
+| The core thread, ms | 70; 81; 70 | 46; 45; 51 | |
+| PUTs a job | 36.1; 35.9; 36.1 | **17.7** in each | 7 |
+| All requests to the bucket | 63.1; 62.8; 63.5 | **34.1; 34.1; 34.2** | 14 |
+| Between barriers: the median, ms | 28; 33; 30 | 9.7; 9.1; 10.5 | |
+| From due to fetched: the median, s | 2.89; 3.13; 2.72 | 2.63; 2.81; 2.55 | |
+| The slowest | 3.42; 4.27; 3.37 | 3.80; 4.04; 4.04 | |
+| The slowest of the first ten seconds | 5.0; 6.0; 4.5 | 5.9; 6.2; 5.4 | |
+| A coordinator's peak MiB | 488; 518; 471 | **679; 698; 751** | |
+
+The CPU fell to 0.75 of what it was, which misses the aim, as do both counts. The median's gain is within 507f417b's range.
+
+### What got worse
+
+- A coordinator's peak memory is a fifth higher at 15 a second, and two fifths at 3.9. [The allocator](allocator.md#jemalloc-for-small-blocks) alone had cost 30 to 46% under overload.
+- At 3.9 a second, the slowest job was slower in two of three pairs, and the slowest cold one in all three.
+- Before its load, each run proves one job alone, the second on a cold fleet. That took 3.0 to 3.5 s in the six runs of 507f417b, and **2.9 to 4.3 s** in those of d3162b20, with medians of 3.1 and 3.8. With `--mark-lag 0` it took 2.6 to 3.3 s. These are single jobs, and we have not traced the difference.
+
+### What now stands in the way
+
+A job is 4.0 s over the limit.
+
+1. **The barriers themselves are 2.2 s over,** of which `wires` has 0.7 and `open` 0.5. Seven tenths of a last reply's delay is its worker's queue, though the load needs only two fifths of the fleet. So the next change is to where requests are placed, and in what order a worker takes them.
+2. **Before the first request and after the last reply, a job spends 1.2 s.** The limit counts both as free. The upload and the proof still wait for the bucket, and a job still makes 18.5 PUTs. One object for a batch's slices, and no search of the archive for a new statement, are not built. We did not split either wait further.
+3. **Between barriers it spends 0.6 s.** The median wait is 35 to 51 ms, and misses its aim of 15. It is 10 ms at 3.9 a second, so the rest comes with load. We did not measure how much is etcd, and how much the leader.
+4. **CPU will bound the rate.** At 15 a second, the coordinators use 12 of their 16 cores, and the stores 6 of their 8. By that count both are full at about 20 a second, and the workers at 38. The core threads are only 7% of the coordinators' CPU, so the rest needs a new profile.
+
+[The barrier's change by itself](barrier-waits-for-etcd.md#what-it-gains) is nearly all of the gain in rate and waits.
+
 ## What small changes gain
 
 [Another allocator](allocator.md#jemalloc-for-small-blocks) halves the core thread's time, and is in. These are not.
