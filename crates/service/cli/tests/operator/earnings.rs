@@ -303,7 +303,8 @@ async fn the_receipt_of_another_run_of_its_batch_does_not_show_that_a_run_is_los
 /// The only worker holds each reply back, so the run is live at both restores.
 #[tokio::test(flavor = "multi_thread")]
 async fn accepted_work_of_a_lost_run_is_owed() {
-    let rig = Rig::start(1, "", None).await;
+    // Only then does a restore keep a live run.
+    let rig = Rig::start(1, "--mark-lag 0", None).await;
     rig.prove().await;
     let feed = rig.receipts(1).await;
     rig.save("feed.json", &feed);
