@@ -92,6 +92,23 @@ async fn a_post_that_waits_to_be_mined_is_replaced() {
     expect_outbid(&rig, &relay).await;
 }
 
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn so_is_one_that_was_sent_before_the_relay_restarted() {
+    let rig = with_rival_steps().await;
+    rig.anvil.call("evm_setAutomine", json!([false])).await;
+    prove(&rig, 0, 0).await;
+    let first = rig.relay("first", 1, "--confirmations 1");
+    rig.anvil.await_waiting(1).await;
+    first.kill();
+    rig.client.rewind(0).await.unwrap();
+    let relay = rig.relay("relay", 1, "--confirmations 1");
+    let outbid = eventually("it is outbid", async || said(&relay).contains("replaces it"));
+    let _ = tokio::time::timeout(std::time::Duration::from_secs(5), outbid).await;
+    rig.anvil.mine(1).await;
+    assert!(rig.anvil.accepted().await.is_empty(), "known issue: the withdrawn proof was mined");
+}
+
 /// A node puts the transactions of a dropped block back in its pool.
 #[tokio::test]
 async fn so_is_one_that_a_reorganization_has_undone() {
