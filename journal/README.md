@@ -183,6 +183,10 @@ are not kept up to date with the code; [`docs/`](../docs) is. Several cite `scri
 | [results](results.md) | What did each recorded comparison of commits measure? |
 | [changes-to-80150ee](changes-to-80150ee.md) | What did each fix up to 80150ee change, and cost? |
 | [review-replaced-tests](review-replaced-tests.md) | Is each test that was replaced after dd873cc as strict as before? |
+| [review-pay](review-pay.md) | What did an independent test find in prices, early steps and the full replay? |
+| [review-restores](review-restores.md) | Did the changes to identity, restores and takeovers hold? |
+| [review-barrier](review-barrier.md) | Did the barrier's promises hold on real processes? |
+| [review-generations](review-generations.md) | What did an independent review find in starts and rewinds? |
 | [review-gnark](review-gnark.md) | Could an independent search get a false proof from the gnark frontend? |
 | [weakened-promises](weakened-promises.md) | Which promises had become weaker, and which came back? |
 | [cost-against-dd873cc](cost-against-dd873cc.md) | What do the fixes since dd873cc cost in speed? |

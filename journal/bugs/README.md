@@ -212,6 +212,7 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [A try that arrived late undid a cancel](late-try-undoes-a-cancel.md)
 - [Workers who came back two seconds late had a barrier repeated](late-workers-repeat-a-barrier.md)
 - [A key that was convicted after a rewind kept its answers](later-convict-keeps-its-answers.md)
+- [Any later rewind made the relay forget one that a restore had lost](later-rewind-hides-a-lost-one.md)
 - [A leader counted its own delay against workers](leader-blames-workers-for-its-delay.md)
 - [The leader kept witnesses that it had deleted](leader-keeps-collected-witnesses.md)
 - [A leader that could not write kept its cell](leader-that-cannot-write-keeps-its-cell.md)
@@ -341,6 +342,7 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [The relay stalled near a block's gas, ended on one 429, and was silent with wrong options](relay-stalls.md)
 - [Two more ways in which a restore stopped the relay](relay-stops-after-a-restore.md)
 - [The relay waited for ever at a batch that no transaction can hold](relay-waits-for-a-batch-too-large.md)
+- [A reorganization undid a change of price](reorganization-undoes-a-price.md)
 - [A repeated statement inside a span stopped the relay](repeat-inside-a-span.md)
 - [A repeated statement stopped a relay of spans](repeat-stops-a-relay-of-spans.md)
 - [A repeated call reported failure although it had worked](repeated-calls-report-failure.md)
@@ -456,6 +458,7 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [Two tenants could hold all the memory for calculators](two-tenants-hold-calculator-memory.md)
 - [Two tenants together held everybody's key generation and slicing](two-tenants-hold-keygen-and-slicing.md)
 - [Work that a receipt left unchecked was never paid](unchecked-work-is-never-paid.md)
+- [A reorganization gave a withdrawn proof a second chance](undone-post-is-mined-again.md)
 - [A key that nobody mended held up pay, and the archive of verdicts](unmended-key-holds-up-pay.md)
 - [A leader that no worker reached kept its cell](unreached-leader-keeps-its-cell.md)
 - [Streams of events that nobody read filled the leader](unread-events-fill-the-leader.md)

@@ -1,7 +1,7 @@
 //! Imports what gnark's `WriteTo` writes of an R1CS, and of its solved witness. See `docs/gnark.md`.
 //!
 //! A system with no challenge is converted as a .r1cs file is, straight from its own file. One that
-//! has a challenge first goes through its [removal], which [check] confirms.
+//! has a challenge first goes through its `removal`, which `check` confirms.
 //!
 //! The rows decide a verifying key, so a file must give the same ones in every later version.
 
