@@ -105,16 +105,19 @@ impl Run {
             (State::Wanted, &Some((_, request))) => {
                 let repeated = self.passed.get(combiner.barrier());
                 let signer = repeated.map(|passed| passed.entry[chunk as usize].signer());
-                Some(Want {
-                    chunk,
-                    request,
-                    signer: signer.unwrap_or(self.signers[chunk as usize]),
-                })
+                Some(Want { chunk, request, signer: signer.unwrap_or(self.holder(chunk)) })
             }
             _ => None,
         };
         let wanted = (0..).zip(seats).filter_map(want).collect();
         Some(Question { barrier: combiner.barrier(), is_repeat: *is_repeat, wanted })
+    }
+
+    /// Who has the chunk's state or its next reply. A signer that was passed over is not waited for again.
+    fn holder(&self, chunk: u32) -> Option<Address> {
+        let signer = self.signers[chunk as usize];
+        let stand_in = self.stand_ins.get(&chunk).filter(|(silent, _)| signer == Some(*silent));
+        stand_in.map(|&(_, stand_in)| stand_in).or(signer)
     }
 
     /// The open barrier, and what it asks of this chunk.
@@ -154,7 +157,12 @@ impl Run {
                 Some(first) => (first, self.journal.late(barrier, chunk).to_vec()),
                 None => (reply.clone(), rivals.late),
             };
-            if open.is_repeat || kept.worker() != reply.worker() {
+            let is_stand_in = kept.worker() != reply.worker();
+            match is_stand_in {
+                true => self.stand_ins.insert(chunk, (kept.worker(), reply.worker())),
+                false => self.stand_ins.remove(&chunk),
+            };
+            if open.is_repeat || is_stand_in {
                 self.repeats(barrier, chunk, reply);
             }
             self.fill(chunk, Answered { reply: Some(kept), computed: None, late });

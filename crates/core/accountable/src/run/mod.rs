@@ -72,6 +72,8 @@ pub struct Run {
     is_cut_short: bool,
     /// Who last answered for each chunk.
     signers: Vec<Option<Address>>,
+    /// By chunk, a signer who did not give its lost reply again, and the worker who computed it instead.
+    stand_ins: BTreeMap<u32, (Address, Address)>,
     set_aside: BTreeSet<Address>,
     /// Those of them who are set aside for good.
     convicts: BTreeSet<Address>,
@@ -145,6 +147,7 @@ impl Run {
         let combiner = assignment.combiner();
         let mut run = Self {
             signers: vec![None; assignment.chunks() as usize],
+            stand_ins: BTreeMap::new(),
             assignment: Arc::new(assignment),
             max_attempts,
             is_acknowledged: false,
