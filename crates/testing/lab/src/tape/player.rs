@@ -9,7 +9,6 @@ use anyhow::Result;
 use bytes::Bytes;
 use shardproof_circuit::Digest;
 use shardproof_protocol::{Id, Request, Source, Workbench, WrongInput};
-use shardproof_prover::Step;
 use shardproof_worker::{Action, Event, Item, Task, Work};
 
 use super::trace::Trace;
@@ -209,7 +208,7 @@ impl Deck {
             return Ok(work.truth()?.to_bytes().into());
         }
         let (answer, request) = (self.timed(work)?, work.request);
-        if request.job.batch == 0 && request.query.step() != Step::Wires {
+        if request.job.batch == 0 && !Stage::of(request).is_first() {
             let Workbench { shard, basis, .. } = &*work.bench;
             let bench = &mut Workbench { shard: shard.clone(), basis: basis.clone(), chunk: None };
             self.timed(&mut Work { request, bench, read: work.read })?;

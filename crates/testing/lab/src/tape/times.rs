@@ -25,6 +25,11 @@ impl Stage {
     pub fn of(request: &Request) -> Self {
         Self(request.query.step(), request.query.to_bytes().len())
     }
+
+    /// Only the first query is too short to hold a challenge.
+    pub fn is_first(self) -> bool {
+        self.1 < size_of::<shardproof_verifier::Fr>()
+    }
 }
 
 /// The work that a time is for.
@@ -39,7 +44,7 @@ pub(super) struct Task {
 impl Task {
     pub fn of(request: &Request, has_chunk: bool) -> Self {
         let stage = Stage::of(request);
-        Self { stage, chunk: request.place.chunk, is_cold: !has_chunk && stage.0 != Step::Wires }
+        Self { stage, chunk: request.place.chunk, is_cold: !has_chunk && !stage.is_first() }
     }
 
     pub fn record(self, tape: &Tape, took: Duration) -> Result<()> {

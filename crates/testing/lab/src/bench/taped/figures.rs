@@ -7,7 +7,6 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::Result;
 use serde::Serialize;
-use shardproof_prover::Step;
 
 use super::phases::{Phases, Traced, typical};
 use super::{Costs, Reel};
@@ -92,7 +91,7 @@ impl Figures {
         let mut limits = Times::read(&reel.tape, reel.asked.batch_core_s)?.longest();
         for (stage, limit) in &mut limits {
             *limit += network::NEAREST.as_secs_f64();
-            *limit += if stage.0 == Step::Wires { reel.asked.slicing_ms as f64 / 1e3 } else { 0.0 };
+            *limit += if stage.is_first() { reel.asked.slicing_ms as f64 / 1e3 } else { 0.0 };
         }
         let cores: f64 =
             (0..options.seats()).map(|it| options.hive_size(it) as f64 * options.speed(it)).sum();
