@@ -37,6 +37,9 @@ A lost body used to be rare, and its path was allowed to be rough. Now every cra
 
 With 750 chunks on four workers, the new leader still had other workers compute replies that their signers had. A worker takes only 128 requests at once, and the scheduler moved the rest to whoever was free. A resumed run's chunks now wait for their signers, until the backstop finds them overdue.
 
+A signer that fell silent was then waited for at every barrier that it had signed, though another worker had rebuilt its chunk at the first. The model's test of a mute worker under a new leader caught that: its slowest job took 11.6 s, against a limit of 10.2 and 6.8 at 507f417b.
+The run now remembers who stood in for each chunk, and asks that worker for the rest. The slowest job takes 8.0 s. The stand-in must compute the chunk's earlier steps, which is the cost that P45 now allows.
+
 ## What it costs
 
 After a crash, each live run is asked again from its first long barrier, which takes a round trip for each. In the prototype, proofs paused for 3.9 s after a kill in place of 1.8, though the jobs that it hit were no later. **The finished change has not been timed.**

@@ -82,7 +82,7 @@ impl Proving {
         }
     }
 
-    /// Asks for no more of this upload, and keeps its answers for [`Self::pay_apart`].
+    /// Asks for no more of this upload, and keeps its answers for `pay_apart`.
     pub fn stop_early(&mut self, id: Id) {
         if let Some(Live { run, places, is_over: false, .. }) = self.runs.get(&id)
             && !self.journals.contains_key(&id)
