@@ -43,4 +43,12 @@ CI built three earlier commits, at 25 CPU-minutes each, to upgrade from them. It
 | Their judges agree with ours | A digest of the test's bundles. All three judges passed on those bytes. |
 | A rolling upgrade under load, on etcd and Garage | Only from 507f417b. `scripts/upgrade-from` still runs it for the others, by hand. |
 
+An independent reading found more checks that now run only against 507f417b, or by `scripts/upgrade-from`:
+
+- Our backup leaves the stores usable by the earlier program, and copies its archive byte for byte.
+- A rehearsal restores its backup.
+- A new batch is proved after damage to its keys, and a lost cut key is registered again.
+- A wrong witness gets the right message in an old layout. `register --witnesses` meets a circuit that 80150ee or dd873cc made.
+- Workers of an older protocol are refused and not blamed in a real upgrade. 507f417b has today's, so this no longer runs in CI.
+
 The archive of format 6 showed one difference that no test had compared: its API named a setup by another hash. Format 7 changed that on purpose, and the name is stored nowhere.

@@ -27,4 +27,23 @@ The [bound on waiting](../../docs/scheduling.md#the-bound-on-waiting) needs one 
 
 **Tried on the rogue.** With a limit that grows once for each run, ten of the eleven end in time, and 1000842031428 is 68 s late. We did not keep that: it would make the simulator milder, and the service no better.
 
-**Test.** `a_stacked_job_ends_in_time_though_only_slow_workers_are_left` is expected to fail. It tries the nine late seeds in turn. Once early steps were recorded, only four of them were still late, and not the one that it used to have.
+## Prodding beside sitters
+
+Once challenges no longer waited for marks, the draws moved, and seed 4 of the hundred in CI ended 37 s late. Its trace showed holds of up to a minute, and that its truthful worker was not home to every chunk, since sitters had some. Only such a home was prodded.
+Now any worker that has answered for a run, and has been asked for most of its chunks, is prodded too.
+
+An independent check compared the labs with and without that. The one with it also had a few other fixes. The table has the second of each seed's last request, and late ones are bold.
+
+| seed | without | with |
+|---|---:|---:|
+| 4 | **344** | 227 |
+| 842040673 | 36 | 279 |
+| 1000842031428 | 199 | **no end by 1,800** |
+| 1000842034592 | 235 | 93 |
+| 1000842050602 | 70 | **854** |
+| the other seven above, summed | 404 | 368 |
+
+So one seed says little, and seed 4 may pass by luck. Of 239 fresh seeds whose only truthful workers delay, 110 ended sooner and 62 later. Among those with sitters it was 54 against 23, and the mean of the changed ones fell from 42.5 to 37.0 s.
+That is a small gain and no cure. In 1000842031428 the rogue chose at 8.8 s to hold an answer until 1,618 s, and a cancellation shortens no hold that has begun.
+
+**Tests.** `a_stacked_job_ends_in_time_though_only_slow_workers_are_left` is expected to fail, at seeds that are late today. It needed new ones twice, as changes moved the draws. `a_job_ends_in_time_though_its_only_truthful_worker_holds_its_answers_back` forces a plainer case, which no draw can hide. The wider prodding has no test but seed 4.
