@@ -42,5 +42,5 @@ The run now remembers who stood in for each chunk, and asks that worker for the 
 
 ## What it costs
 
-After a crash, each live run is asked again from its first long barrier, which takes a round trip for each. In the prototype, proofs paused for 3.9 s after a kill in place of 1.8, though the jobs that it hit were no later. **The finished change has not been timed.**
+After a crash, each live run is asked again from its first long barrier, which takes a round trip for each. In the prototype, proofs paused for 3.9 s after a kill in place of 1.8, though the jobs that it hit were no later. **That pause has not been timed on the finished change.** [Its gain](barrier-waits-for-etcd.md) was timed together with the marks'.
 If an entry is destroyed in both copies and in the marks, nothing reads the signatures in the entries after it. With stored bodies, the audit still judges those.

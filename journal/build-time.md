@@ -21,6 +21,16 @@ The same nesting costs code. The body of an `async fn` is compiled in the crate 
 
 Those times are single runs on a machine with a load of 20 to 60. CPU times of the second step were useless there: at a load of 165, with two threads on each core, they did not fall at all. So we give its sizes.
 
+On 32 cores that ran nothing else, one timing each of `cargo build --release --locked`:
+
+| | wall | CPU | aim |
+|---|---:|---:|---|
+| 507f417b, cold | 541 s | 68 minutes | |
+| d3162b20, cold, which also has gnark, generations and jemalloc | 171 s | 51 minutes | 30 CPU-minutes |
+| d3162b20, after an edit of the coordinator's `driver.rs` | 105 s | 15 minutes | 90 s |
+
+So the long chain on one thread is gone, and both aims are missed. What is left is code generation, spread over the dependencies and six of our crates.
+
 ## What we did not do
 
 | option | why not |
