@@ -178,6 +178,7 @@ fn relay() {
         witnesses,
         public: public.split(' ').map(String::from).collect(),
         proof: vec![1, 2],
+        batches: None,
     };
     let page = [(0, 1, "1 2 9"), (2, 2, "2 3 9 3 4 9")].map(published);
     seed("relay", serde_json::to_vec(&page).unwrap());

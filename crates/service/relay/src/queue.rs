@@ -57,7 +57,7 @@ fn packed(inputs: &[U256]) -> Vec<u8> {
 
 impl Batch {
     pub(crate) fn new(published: PublishedProof) -> Result<Self, String> {
-        let PublishedProof { batch: number, circuit, witnesses, public, proof } = published;
+        let PublishedProof { batch: number, circuit, witnesses, public, proof, .. } = published;
         let inputs: Result<Vec<U256>, _> = public.iter().map(|input| input.parse()).collect();
         let inputs = inputs.or(Err("its public inputs are not numbers"))?;
         let width = inputs.len().checked_div(witnesses.into()).unwrap_or(0);
@@ -321,6 +321,7 @@ mod tests {
                 witnesses: 2,
                 public,
                 proof: Default::default(),
+                batches: None,
             });
         }
         let rest = queue.since(1).next().unwrap();

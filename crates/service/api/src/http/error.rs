@@ -36,6 +36,7 @@ impl IntoResponse for Refused {
             ErrorCode::Conflict | ErrorCode::Forked | ErrorCode::WrongService => {
                 StatusCode::CONFLICT
             }
+            ErrorCode::Deleted => StatusCode::GONE,
             ErrorCode::QueueFull => StatusCode::TOO_MANY_REQUESTS,
             ErrorCode::NotLeader | ErrorCode::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
         };

@@ -34,6 +34,7 @@ impl Service {
         self.alice.submit_span(span, range).await.unwrap();
         let job = self.alice.spans().wait(span).await.unwrap();
         assert_eq!((job.state, job.batches), (JobState::Published, Some(range)));
+        assert_eq!(self.alice.spans().proof(span).await.unwrap().batches, Some(range));
     }
 }
 
