@@ -35,7 +35,7 @@ Two things went with the wait. The store used to drop a destroyed entry that no 
 
 ## What it leaves open
 
-If an old snapshot of etcd is put back, it is refused once the bucket has a later mark. One from after the latest mark passes, and may now lack barriers. So coordinators that are started on it without the `restore` that the manual requires [can show a second challenge](bugs/lost-run-begins-again.md#still-open). No store can tell.
+If an old snapshot of etcd is put back, it is refused once the bucket has a later mark. One from after the latest mark passes, and may now lack barriers. We first thought that no store could tell. [etcd's Raft log can](bugs/lost-run-begins-again.md#a-snapshot-that-is-later-than-the-latest-mark), unless whole disks are put back.
 
 ## What it gains
 

@@ -25,6 +25,8 @@ All nine arguments stand. The weakest is the destroyed slice, where junk of the 
 
 The cures of the other nine rows left three more cases of this kind: [an answer that dies with its leader](bugs/unrecorded-lot-is-forgotten.md), [an old backup that names no keys](which-service.md), and [an old run that has no signed time](price-by-time.md).
 
+[Challenges that wait for etcd alone](barrier-waits-for-etcd.md) added a fourth: [a quorum's disks that are put back by under two seconds](bugs/lost-run-begins-again.md#a-snapshot-that-is-later-than-the-latest-mark). Honest workers could often tell, as observers of a rollback do, but not if only the liar is left.
+
 ## The tests
 
 Each row had a test that was expected to fail, which no change could ever have made pass. Such a test checks only that its set-up works. Each now asserts what the service does promise in that case.

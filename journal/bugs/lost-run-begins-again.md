@@ -15,10 +15,22 @@ The other fix was to let each run's first challenge wait for a mark of its start
 
 **Tests.** `a_twin_whose_start_was_lost_with_the_metadata_store_gets_another_run`, and `no_upload_outlasts_a_restore_from_a_store_that_is_later_than_the_marks`.
 
-## Still open
+## A snapshot that is later than the latest mark
 
-A snapshot of etcd that is later than the latest mark is not refused. If coordinators are started on it with no `restore`, its live runs go on, though they may lack two seconds of barriers. We saw a second challenge that way on real processes. P63 says that all rows hold after such a rollback, and with `--mark-lag 0` they do.
+Such a snapshot is not refused, since it lacks nothing that anybody was told. But coordinators that were started on it with no `restore` let its live runs go on, though they may lack two seconds of barriers. We saw a second challenge that way on real processes.
+We first wrote that both stores look as they do after a leader's crash. The records do, but etcd does not.
 
-Both stores look as they do after a leader's crash. A coordinator's disk could remember the last commit that it saw, which would need a write for each barrier. Or workers could name the last barrier that they were asked, but any of them could then make every run start afresh. Neither was tried.
+| the sign | what it misses | when it is wrong | |
+|---|---|---|---|
+| etcd's cluster id | A restore with the same addresses and token has the same id. | never | |
+| etcd's Raft term | A restore starts again at the term of a cluster that never had a second election. | Whenever etcd elects beside a leader's death, as when a region is lost. Work would be repeated and liars freed, against P41 and P45. | |
+| A coordinator's disk, written at each barrier | Another coordinator may lead first. | never | |
+| Workers show a signed token of their last barrier. | A run whose honest workers are gone. | never | It changes the workers' protocol. |
+| **The Raft log is shorter than the revisions that it made.** | Disks that are put back with their logs. | never | Chosen. |
 
-The test is `a_run_does_not_go_on_from_a_snapshot_that_lacks_the_cause_of_a_challenge`. The check of the promises does not see this, since it excuses a second challenge across any rollback.
+Each revision takes one entry of the log. A snapshot keeps the revision, and its restore begins a log of a few entries. So each term notes the log's index, and the next checks that the log has since grown by at least as much as the revision. If not, it treats the records as rebuilt.
+The new note goes in the same commit as the sign of the rebuild, so a leader that dies in between hides nothing. It costs a takeover two reads, beside its scan.
+
+**Test.** `a_snapshot_that_is_later_than_the_marks_counts_as_a_rebuild_and_a_restart_does_not`, on a real etcd, through two restores in a row.
+
+**What is left.** If a quorum's disks are put back whole, by less than the marks' lag, etcd is exactly as after a power cut at that moment. Giving up every run after a power cut would free its liars. That case is in [the fault model](../../docs/fault-model.md).

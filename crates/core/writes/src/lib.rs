@@ -3,8 +3,8 @@
 
 use std::{fmt::Display, ops::Range};
 
-/// The most writes in one commit. etcd allows 128 operations, and fencing takes one.
-pub const STORE_WRITES: usize = 127;
+/// The most writes in one commit. etcd allows 128 operations, and the term itself may take two.
+pub const STORE_WRITES: usize = 126;
 /// The most [`Write::bytes`] in one commit. etcd allows 1.5 MiB, with framing and key prefixes.
 pub const STORE_COMMIT_BYTES: usize = 1 << 20;
 

@@ -4,15 +4,25 @@ use std::path::Path;
 use std::process::Command;
 
 use shardproof_client::Client;
+use shardproof_coordinator::worth;
 use shardproof_lab::cluster::{Cluster, ClusterConfig, Role};
 use shardproof_lab::damage::Lone;
 use shardproof_protocol::api::JobState;
-use shardproof_store::StoreConfig;
+use shardproof_store::{Blobs, REBUILT, Sealed, SeenMarks, StoreConfig, Term, Write};
 
 use crate::lone::{OnS3, log, readiness, run_on, says};
 use crate::service::{SMALL, Shape, by, eventually};
 
 const TAKEN: &str = "another metadata store has used the bucket";
+
+async fn copy_of(etcd: &Lone, dir: &Path) -> Lone {
+    let save = format!("--endpoints {} snapshot save snapshot", etcd.address);
+    for words in [&save, "snapshot restore snapshot --data-dir etcd"] {
+        let done = Command::new("etcdctl").args(words.split(' ')).current_dir(dir).output();
+        assert!(done.unwrap().status.success());
+    }
+    Lone::etcd(dir).await.unwrap()
+}
 
 struct Drill {
     cluster: Cluster,
@@ -27,12 +37,7 @@ impl Drill {
         let dir = folder.path("drill");
         std::fs::create_dir(&dir).unwrap();
         std::os::unix::fs::symlink(folder.path("cluster/config"), dir.join("config")).unwrap();
-        let save = format!("--endpoints {} snapshot save snapshot", production.etcd.address);
-        for words in [&save, "snapshot restore snapshot --data-dir etcd"] {
-            let done = Command::new("etcdctl").args(words.split(' ')).current_dir(&dir).output();
-            assert!(done.unwrap().status.success());
-        }
-        let etcd = Lone::etcd(&dir).await.unwrap();
+        let etcd = copy_of(&production.etcd, &dir).await;
         let config = Lone::config(&dir, &etcd.address, &production.garage.address);
         let binary = Path::new(env!("CARGO_BIN_EXE_shardproof"));
         let mut plan = ClusterConfig::new(binary, &dir, folder.path("srs"), Vec::new());
@@ -77,4 +82,39 @@ async fn a_leader_that_was_frozen_while_a_copy_was_restored_deletes_and_acknowle
     says(production.coordinator(), TAKEN).await;
     drill.cluster.fleet.add(vec![Role::Worker]).unwrap();
     assert_eq!(alice.wait(0).await.unwrap().state, JobState::Published);
+}
+
+/// No mark is written between a term's start and the snapshot, so the bucket cannot refuse the copy.
+#[tokio::test]
+async fn a_snapshot_that_is_later_than_the_marks_counts_as_a_rebuild_and_a_restart_does_not() {
+    let (dirs, blobs) = ([(); 3].map(|()| tempfile::tempdir().unwrap()), Blobs::in_memory());
+    let nonces = std::cell::Cell::new(1);
+    let lead = async |etcd: &Lone| {
+        let config = Lone::config(dirs[0].path(), &etcd.address, "127.0.0.1:1");
+        config.open().await.unwrap().0.lead("").await.unwrap()
+    };
+    let is_rebuilt = async |etcd: &Lone| {
+        let (term, seen) = (lead(etcd).await, SeenMarks::default());
+        let opened =
+            Sealed::open(term, blobs.clone(), worth, nonces.replace(nonces.get() + 1), seen).await;
+        let (term, records) = opened.unwrap();
+        let writes = vec![Write::Delete(REBUILT.into()), Write::Put("job".into(), vec![1])];
+        term.commit(writes).await.unwrap();
+        term.resign().await;
+        records.contains_key(REBUILT)
+    };
+    let mut etcd = Lone::etcd(dirs[0].path()).await.unwrap();
+    assert!(!is_rebuilt(&etcd).await && !is_rebuilt(&etcd).await);
+    drop(etcd);
+    etcd = Lone::etcd(dirs[0].path()).await.unwrap();
+    assert!(!is_rebuilt(&etcd).await);
+
+    for dir in &dirs[1..] {
+        etcd = copy_of(&etcd, dir.path()).await;
+        let dies_at_once = lead(&etcd).await;
+        assert_eq!(dies_at_once.follows_a_snapshot().await, Ok(true));
+        dies_at_once.resign().await;
+        assert!(is_rebuilt(&etcd).await);
+        assert!(!is_rebuilt(&etcd).await);
+    }
 }

@@ -169,17 +169,16 @@ async fn a_run_that_began_with_no_lag_never_gets_one() {
     assert_eq!(barriers(&service), 4);
 }
 
-/// No mark is later than the snapshot, so the store is not refused, and nobody runs `restore`.
+/// No mark is later than the disks, so they look as they would after a power cut.
 #[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn a_run_does_not_go_on_from_a_snapshot_that_lacks_the_cause_of_a_challenge() {
+async fn a_job_is_proved_and_nobody_blamed_after_every_disk_of_etcd_has_lost_its_last_barriers() {
     let mut service = with_lag(LAG).await;
     service.takes_marks = false;
     ask_until(&mut service, 1).await;
-    let snapshot = service.store.clone();
+    let disks = service.store.clone();
     ask_until(&mut service, 3).await;
-    service.elect_on(snapshot.clone());
-    service.step(truth).await;
-    assert_eq!(runs(&snapshot).len(), 1);
-    assert!(runs(&service.store) != runs(&snapshot), "known issue: the run goes on");
+    service.elect_on(disks);
+    service.takes_marks = true;
+    service.run(3 * SECOND, truth).await;
+    assert_eq!((service.is_proved(), service.faulty()), (true, 0));
 }

@@ -92,6 +92,12 @@ pub trait Term: Send + Sync {
     /// The records whose keys start with `prefix`, in key order, as of one moment of this term.
     async fn scan(&self, prefix: &str) -> Result<Vec<(String, Vec<u8>)>, Error>;
 
+    /// Whether the store has been restored from a snapshot, and so may lack the last commits of the
+    /// term before. Each term is told so until one that was told has committed something.
+    async fn follows_a_snapshot(&self) -> Result<bool, Error> {
+        Ok(false)
+    }
+
     /// Leaves a notice for every coordinator, if this term still leads. It is no record: no mark or
     /// backup holds it. It has at most [`STORE_COMMIT_BYTES`].
     async fn post(&self, _name: &str, _notice: Vec<u8>) -> Result<(), Error> {

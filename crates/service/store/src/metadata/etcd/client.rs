@@ -58,8 +58,17 @@ impl Client {
     }
 
     pub(super) async fn version(&self) -> Result<String, Error> {
-        let status = self.0.any(PATIENCE, |channel| call::<_, MemberStatus>(channel, STATUS, ()));
-        Ok(status.await?.version)
+        Ok(self.status(0).await?.version)
+    }
+
+    /// That of a member which has reached this revision.
+    pub(super) async fn status(&self, revision: i64) -> Result<MemberStatus, Error> {
+        let ask = |channel| async move {
+            let status: MemberStatus = call(channel, STATUS, ()).await?;
+            let behind = || Error::Unavailable("a member of etcd is behind".into());
+            (status.header.revision >= revision).then_some(status).ok_or_else(behind)
+        };
+        self.0.any(PATIENCE, ask).await
     }
 
     /// Once etcd has reached its quota it takes no write, not even an election's, until its history

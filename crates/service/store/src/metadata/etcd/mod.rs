@@ -7,6 +7,7 @@
 
 mod client;
 mod notices;
+mod raft_index;
 mod release;
 mod term;
 mod vigil;
@@ -33,6 +34,8 @@ struct Keys {
     pulse: String,
     /// Holds a [`Claim::fence`], which every commit advances.
     fence: String,
+    /// Holds a [`raft_index`], written once a term.
+    raft_index: String,
     objection: String,
     records: String,
     notices: String,
@@ -40,10 +43,10 @@ struct Keys {
 
 impl Keys {
     fn under(prefix: &str) -> Self {
-        let [leader, pulse, fence, objection, records, notices] =
-            ["leader", "pulse", "fence", "objection", "records/", "notices/"]
+        let [leader, pulse, fence, raft_index, objection, records, notices] =
+            ["leader", "pulse", "fence", "raft-index", "objection", "records/", "notices/"]
                 .map(|name| format!("shardproof/{prefix}{name}"));
-        Self { leader, pulse, fence, objection, records, notices }
+        Self { leader, pulse, fence, raft_index, objection, records, notices }
     }
 
     fn notice(&self, name: &str) -> String {
