@@ -23,13 +23,18 @@ pub async fn harm(
     for place in places.into_iter().filter(|place| subjects.insert(place.subject())) {
         kinds.entry(place.kind(&TENANTS)).or_default().push(place);
     }
-    let mut backup = Changes::new();
+    let (mut backup, mut has_lost_an_anchor) = (Changes::new(), false);
     for pair in kinds.values().flat_map(|places| places.chunks(2).take(PAIRS_OF_A_KIND)) {
         let (victim, other) = (&pair[0], &pair[pair.len() - 1]);
         let (Some(bytes), Some(others)) = (raw.get(victim).await?, raw.get(other).await?) else {
             continue;
         };
         let harm = Harm::ALL.choose(rng).expect("there are five");
+        // The two anchors are copies of each other. A bucket that lacks both is refused, as emptied.
+        let loses_an_anchor = *harm == Harm::Delete && victim.key().starts_with("anchors/");
+        if loses_an_anchor && std::mem::replace(&mut has_lost_an_anchor, true) {
+            continue;
+        }
         let changes = harm.done_to((victim, &bytes), (other, &others));
         let held = [(victim.clone(), Some(bytes)), (other.clone(), Some(others))];
         backup.extend(held.into_iter().filter(|(place, _)| changes.contains_key(place)));
