@@ -32,14 +32,21 @@ pub(crate) struct Rewinds<'a> {
     lost: Option<u64>,
     /// The latest that the service has ever shown.
     highest: u64,
+    /// How many readings have shown a rewind that the one before did not.
+    news: u64,
     /// The statement that was last found to be withdrawn, and what is said of it.
     found: Option<(B256, String)>,
 }
 
 impl<'a> Rewinds<'a> {
     pub(crate) fn new(client: &'a Client, of_spans: bool) -> Self {
-        let generations = Vec::new();
-        Self { client, of_spans, generations, are_read: false, lost: None, highest: 0, found: None }
+        let (generations, are_read, lost, highest, news, found) = Default::default();
+        Self { client, of_spans, generations, are_read, lost, highest, news, found }
+    }
+
+    /// It rises whenever the relay learns of a rewind, which at its start is any.
+    pub(crate) fn news(&self) -> u64 {
+        self.news
     }
 
     /// The one that the queued proofs are of.
@@ -57,6 +64,7 @@ impl<'a> Rewinds<'a> {
         let lost = self.lost.into_iter().chain(lowest_rewind(&self.generations, &now)).min();
         let since = lowest_rewind(&now, &self.generations);
         self.lost = lost.filter(|&lost| since.is_none_or(|it| it > lost));
+        self.news += u64::from(since.is_some());
         (self.generations, self.are_read) = (now, true);
         self.highest = self.highest.max(self.present().unwrap_or(0));
         Ok(())
@@ -65,12 +73,6 @@ impl<'a> Rewinds<'a> {
     /// The first number that this generation has withdrawn, if a rewind began it.
     fn first_withdrawn(&self, generation: &Generation) -> Option<u64> {
         generation.withdrawn.map(|it| if self.of_spans { it.from_span } else { it.from_batch })
-    }
-
-    /// Whether a rewind since that generation has withdrawn this number.
-    pub(crate) fn have_withdrawn(&self, generation: u64, number: u64) -> bool {
-        let later = self.generations.iter().filter(|it| it.number > generation);
-        later.filter_map(|it| self.first_withdrawn(it)).any(|from| from <= number)
     }
 
     /// A restore that has lost a rewind serves the withdrawn proofs again.

@@ -1,86 +1,117 @@
-//! Outbidding the posts whose proofs have been withdrawn.
+//! Outbidding the posts that a rewind has overtaken.
+//!
+//! A relay cannot read what waits in a node's pool, and may not have sent it. So it fences by nonce:
+//! when it first sees a rewind, every nonce in use is in doubt, and must go to a transaction that
+//! does nothing unless it is mined already. See `journal/bugs/restarted-relay-leaves-a-withdrawn-post.md`.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
+use alloy_primitives::U256;
+use alloy_rpc_types_eth::BlockId;
 use anyhow::{Context, Result};
 use tokio::time::Instant;
 
 use crate::chain::{Block, Chain};
-use crate::{fees::Fees, rewinds::Rewinds};
+use crate::fees::Fees;
 
-/// A reorganization puts a mined post back in the pool. None is expected after so long.
-const FINAL_AFTER: Duration = Duration::from_hours(1);
+/// So many nonces are outbid at once. Only a node that is far behind shows more.
+const AT_ONCE: usize = 16;
+/// The fees under so many nonces are kept. They only save tries.
+const KEPT: usize = 256;
 
-/// What the relay has sent under one nonce.
+/// The latest transaction that this relay has sent under one nonce.
+#[derive(Clone, Copy)]
 struct Sent {
-    /// The tenant's, at the latest post.
-    generation: u64,
-    /// The service's number for the last batch of any post.
-    last: u64,
     fees: Fees,
-    made: Instant,
-    /// Whether the latest transaction does nothing.
-    is_void: bool,
+    /// When that was, if it does nothing.
+    voided: Option<Instant>,
 }
 
-/// The posts that could yet be mined, or be mined again, by nonce.
+/// Which of the account's nonces may hold withdrawn proofs.
 #[derive(Default)]
-pub(crate) struct Posts(BTreeMap<u64, Sent>);
+pub(crate) struct Fence {
+    sent: BTreeMap<u64, Sent>,
+    /// How often the relay had learnt of rewinds when the fence was last moved.
+    rewinds: u64,
+    /// The nonces below this are in doubt.
+    end: u64,
+    /// A node may show an old post late. So the fence follows the node until a post is seen to
+    /// wait, or this relay has made one.
+    is_following: bool,
+}
 
-impl Posts {
-    /// `nonce` is the account's next, and the proofs up to `last` stand in `generation`.
-    pub(crate) fn note(&mut self, nonce: u64, generation: u64, last: u64, fees: Fees) {
-        self.forget_final(nonce);
-        let last = self.0.get(&nonce).map_or(last, |it| it.last.max(last));
-        self.0.insert(nonce, Sent { generation, last, fees, made: Instant::now(), is_void: false });
+impl Fence {
+    /// A node may have taken a post under this nonce, though it has not said so.
+    pub(crate) fn note_try(&mut self, nonce: u64, fees: Fees) {
+        self.sent.insert(nonce, Sent { fees, voided: None });
+        if self.sent.len() > KEPT {
+            self.sent.pop_first();
+        }
     }
 
-    fn forget_final(&mut self, next: u64) {
-        self.0.retain(|&nonce, it| nonce >= next || it.made.elapsed() < FINAL_AFTER);
+    /// A node has taken this relay's post, so no other waits there.
+    pub(crate) fn note_post(&mut self) {
+        self.is_following = false;
     }
 
-    /// Whether a post under this nonce had a proof that is now withdrawn.
-    pub(crate) fn is_withdrawn(&self, nonce: u64, rewinds: &Rewinds) -> bool {
-        self.0.get(&nonce).is_some_and(|it| rewinds.have_withdrawn(it.generation, it.last))
+    pub(crate) fn doubts(&self, nonce: u64) -> bool {
+        nonce < self.end
     }
 
-    /// Outbids each such post that `block` lacks, with a transaction that does nothing. Returns
-    /// whether one of them has the account's next nonce.
-    pub(crate) async fn void_withdrawn(
+    /// Outbids each nonce in doubt that `block` has not used. Returns whether there is one.
+    pub(crate) async fn hold(
         &mut self,
         chain: &Chain<'_>,
-        rewinds: &Rewinds<'_>,
+        rewinds: u64,
         block: Block,
     ) -> Result<bool> {
-        if !self.0.keys().any(|&nonce| self.is_withdrawn(nonce, rewinds)) {
+        if rewinds == 0 {
             return Ok(false);
         }
+        if rewinds != self.rewinds {
+            let own = self.sent.last_key_value().map_or(0, |(nonce, _)| nonce + 1);
+            (self.rewinds, self.end, self.is_following) = (rewinds, self.end.max(own), true);
+        }
         let next = chain.nonce(block.id()).await?;
-        self.forget_final(next);
-        for (&nonce, sent) in self.0.range_mut(next..) {
-            let is_due = !sent.is_void || sent.made.elapsed() >= chain.config.resend_after;
-            if is_due && rewinds.have_withdrawn(sent.generation, sent.last) {
-                sent.void(chain, nonce, block).await?;
+        if self.is_following {
+            let pending = chain.nonce(BlockId::pending()).await?;
+            (self.end, self.is_following) = (self.end.max(pending), pending <= next);
+        }
+        let mut outcome = Ok(next < self.end);
+        for nonce in (next..self.end).take(AT_ONCE) {
+            let earlier = self.sent.get(&nonce).copied();
+            let voided = earlier.and_then(|it| it.voided);
+            if voided.is_none_or(|at| at.elapsed() >= chain.config.resend_after) {
+                match void(chain, nonce, earlier.map(|it| it.fees), block).await {
+                    Ok(sent) => drop(self.sent.insert(nonce, sent)),
+                    Err(error) => outcome = Err(error),
+                }
             }
         }
-        Ok(self.is_withdrawn(next, rewinds))
+        outcome
     }
 }
 
-impl Sent {
-    async fn void(&mut self, chain: &Chain<'_>, nonce: u64, block: Block) -> Result<()> {
-        let (nothing, market, funds) =
-            futures::try_join!(chain.nothing(block), chain.market_fees(), chain.balance(block))?;
-        let fees = Fees::bid(market, Some(self.fees), chain.config.max_fee, (funds, nothing.gas));
-        let sent = chain.send(&chain.sign(nothing, nonce, fees).await?).await;
-        // What waits may have offered more than this relay knows, so the next try goes higher.
-        if sent.as_ref().is_err_and(Chain::is_refusal) && !self.is_void {
-            self.fees = fees;
+/// It takes little gas, and must be mined first. So all of its fee is a tip, and that is doubled
+/// until the node takes it in place of whatever waits.
+async fn void(chain: &Chain<'_>, nonce: u64, earlier: Option<Fees>, block: Block) -> Result<Sent> {
+    let (nothing, market, funds) =
+        futures::try_join!(chain.nothing(block), chain.market_fees(), chain.balance(block))?;
+    let covered = funds.checked_div(U256::from(nothing.gas)).unwrap_or_default().saturating_to();
+    let cap = chain.config.max_fee.min(covered);
+    let mut fee = Fees::bid(market, earlier, cap, (funds, nothing.gas)).max;
+    loop {
+        let fees = Fees { max: fee, tip: fee };
+        match chain.send(&chain.sign(nothing.clone(), nonce, fees).await?).await {
+            Err(error) if Chain::is_refusal(&error) && fee < cap => {
+                fee = fee.saturating_mul(2).clamp(1, cap);
+            }
+            sent => {
+                let hash =
+                    sent.context("a post from before a rewind may wait, and cannot be replaced")?;
+                tracing::warn!(nonce, "a post from before a rewind may wait; {hash} replaces it");
+                return Ok(Sent { fees, voided: Some(Instant::now()) });
+            }
         }
-        let hash = sent.context("a waiting post has withdrawn proofs, and cannot be replaced")?;
-        tracing::warn!(nonce, "a waiting post has withdrawn proofs; {hash} replaces it");
-        (self.fees, self.made, self.is_void) = (fees, Instant::now(), true);
-        Ok(())
     }
 }

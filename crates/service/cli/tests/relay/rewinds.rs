@@ -4,8 +4,8 @@ use serde_json::json;
 use shardproof_lab::process::Process;
 use shardproof_protocol::api::{SpanMode, SpanRange, SpanSettings};
 
-use crate::let_relays_look;
 use crate::rig::{Rig, eventually, said};
+use crate::{GWEI, let_relays_look};
 
 const FIRST: u64 = 1_204_331;
 
@@ -92,35 +92,104 @@ async fn a_post_that_waits_to_be_mined_is_replaced() {
     expect_outbid(&rig, &relay).await;
 }
 
-#[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn so_is_one_that_was_sent_before_the_relay_restarted() {
+/// A post of batch 0 waits, its relay is dead, and the batch is withdrawn.
+async fn with_an_orphaned_post(flags: &str, least_fee: u64) -> Rig {
     let rig = with_rival_steps().await;
     rig.anvil.call("evm_setAutomine", json!([false])).await;
     prove(&rig, 0, 0).await;
-    let first = rig.relay("first", 1, "--confirmations 1");
-    rig.anvil.await_waiting(1).await;
+    let first = rig.relay("first", 1, flags);
+    let waits = async || rig.anvil.waiting().await.iter().any(|&fee| fee >= least_fee);
+    eventually("it waits", waits).await;
     first.kill();
     rig.client.rewind(0).await.unwrap();
+    rig
+}
+
+#[tokio::test]
+async fn so_is_one_that_was_sent_before_the_relay_restarted() {
+    let rig = with_an_orphaned_post("--confirmations 1", 0).await;
+    expect_outbid(&rig, &rig.relay("relay", 1, "--confirmations 1")).await;
+}
+
+#[tokio::test]
+async fn even_if_its_fees_had_risen_and_the_next_batch_is_there_already() {
+    let rig = with_an_orphaned_post("--resend-after 0 --max-fee-gwei 8", 8 * GWEI).await;
+    prove(&rig, 0, 1).await;
+    expect_outbid(&rig, &rig.relay("relay", 1, "--confirmations 1")).await;
+}
+
+#[tokio::test]
+async fn or_if_the_node_shows_it_only_later() {
+    let rig = with_an_orphaned_post("", 0).await;
+    let pool = rig.anvil.call("txpool_content", json!([])).await;
+    let own = pool["pending"].as_object().unwrap().values().next().unwrap();
+    let post = rig.anvil.call("eth_getRawTransactionByHash", json!([own["0"]["hash"]])).await;
+    rig.anvil.call("anvil_dropAllTransactions", json!([])).await;
     let relay = rig.relay("relay", 1, "--confirmations 1");
-    let outbid = eventually("it is outbid", async || said(&relay).contains("replaces it"));
-    let _ = tokio::time::timeout(std::time::Duration::from_secs(5), outbid).await;
+    let_relays_look(&rig).await;
+    assert_eq!(rig.anvil.waiting().await, [0; 0], "a start by itself costs no gas");
+    rig.anvil.call("eth_sendRawTransaction", json!([post])).await;
+    expect_outbid(&rig, &relay).await;
+}
+
+/// The first answer about proofs that it gets is from after the rewind.
+#[tokio::test]
+async fn or_if_the_relay_has_yet_to_read_any_proof() {
+    let rig = with_rival_steps().await;
+    rig.anvil.call("evm_setAutomine", json!([false])).await;
+    prove(&rig, 0, 0).await;
+    let first = rig.relay("first", 1, "");
+    rig.anvil.await_waiting(1).await;
+    first.kill();
+    let relay = rig.relay("relay", 1, "--from 1 --at 0");
+    let_relays_look(&rig).await;
+    rig.client.rewind(0).await.unwrap();
+    eventually("it is outbid", async || said(&relay).contains("replaces it")).await;
     rig.anvil.mine(1).await;
-    assert!(rig.anvil.accepted().await.is_empty(), "known issue: the withdrawn proof was mined");
+    assert_eq!((rig.anvil.sent(1).await, rig.anvil.accepted().await.len()), (1, 0));
+}
+
+#[tokio::test]
+async fn two_relays_of_one_account_do_not_go_on_outbidding_each_other() {
+    let rig = with_an_orphaned_post("", 0).await;
+    let relays = ["one", "other"].map(|name| rig.relay(name, 1, "--confirmations 1"));
+    for relay in &relays {
+        eventually("it is outbid", async || said(relay).contains("replaces it")).await;
+    }
+    prove(&rig, 0, 1).await;
+    rig.anvil.mine(1).await;
+    rig.anvil.await_waiting(1).await;
+    let_relays_look(&rig).await;
+    rig.anvil.mine(1).await;
+    rig.expect(&[1]).await;
+    assert_eq!(rig.anvil.sent(1).await, 2);
+}
+
+#[tokio::test]
+async fn so_is_one_that_a_reorganization_has_undone() {
+    outbid_after_a_reorganization(false).await;
+}
+
+#[tokio::test]
+async fn even_if_the_relay_has_restarted_since_it_was_mined() {
+    outbid_after_a_reorganization(true).await;
 }
 
 /// A node puts the transactions of a dropped block back in its pool.
-#[tokio::test]
-async fn so_is_one_that_a_reorganization_has_undone() {
+async fn outbid_after_a_reorganization(restarts: bool) {
     let rig = with_rival_steps().await;
     let before = rig.anvil.call("evm_snapshot", json!([])).await;
     prove(&rig, 0, 0).await;
-    let relay = rig.relay("relay", 1, "--confirmations 1");
+    let mut relay = rig.relay("relay", 1, "--confirmations 1");
     eventually("it is mined", async || said(&relay).contains("batch 0 accepted")).await;
     let block = rig.anvil.call("eth_getBlockByNumber", json!(["latest", false])).await;
     let hash = &block["transactions"][0];
     let post = rig.anvil.call("eth_getRawTransactionByHash", json!([hash])).await;
     rig.client.rewind(0).await.unwrap();
+    if restarts {
+        relay.kill();
+        relay = rig.relay("second", 1, "--confirmations 1");
+    }
     eventually("it says so", async || said(&relay).contains("the tenant has withdrawn")).await;
 
     relay.freeze();
