@@ -46,6 +46,18 @@ fn a_taped_lie_costs_honest_workers_no_computing_and_any_other_is_answered_truly
 }
 
 #[tokio::test]
+async fn every_batch_is_proved_through_each_kind_of_outage() {
+    let mut tapes = Scratch::new();
+    tapes.await_room_for_stores().await;
+    let outages = "kill-store@0.5,kill-leader@1+0.2,starve-leader@3+0.5,stop-leader@4";
+    let report = taped(tapes.path(), &format!("--rate 1 --even --outages {outages}"));
+    for fault in ["leader_killed", "store_killed", "leader_throttled", "leader_stopped"] {
+        assert_eq!(report["faults"][fault], 1, "{report}");
+    }
+    assert!(report["outages"][3]["pause"]["for_s"].as_f64() > Some(0.0), "{report}");
+}
+
+#[tokio::test]
 async fn tenants_share_a_tape_on_three_cells_and_every_figure_is_there() {
     let mut tapes = Scratch::new();
     tapes.await_room_for_stores().await;

@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
-use futures::future::FusedFuture;
+use futures::future::{FusedFuture, try_join_all};
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -21,36 +21,17 @@ use super::cast::Cast;
 use super::network::{Network, topology};
 use super::observer::Observer;
 use super::options::{Options, Scenario};
+use super::outages::Outage;
 use crate::cluster::{Cluster, ClusterConfig, Worker};
 use crate::damage::Lone;
 use crate::faults::{BLOW_IS_DUE, Faults};
 use crate::one_machine::OneMachine;
-use crate::process::{Process, move_self_to};
+use crate::process::move_self_to;
 use crate::rogue::{Event, read_logs};
 
 const TIME_TO_JOIN: Duration = Duration::from_millis(1500);
 /// It is all spent only if a liar can no longer get its inputs.
 const TIME_TO_LIE: Duration = Duration::from_secs(20);
-
-/// A throttled leader is frozen once in each such period.
-const THROTTLING: Duration = Duration::from_millis(40);
-
-/// It thaws when dropped, since the jobs may end first.
-struct Frozen<'a>(&'a Process);
-
-impl Frozen<'_> {
-    async fn keep(process: &Process, time: Duration) {
-        process.freeze();
-        let _frozen = Frozen(process);
-        sleep(time).await;
-    }
-}
-
-impl Drop for Frozen<'_> {
-    fn drop(&mut self) {
-        self.0.thaw();
-    }
-}
 
 pub struct Local {
     pub cluster: Arc<Cluster>,
@@ -59,7 +40,7 @@ pub struct Local {
     cast: Cast,
     blows: Mutex<BTreeMap<String, u64>>,
     /// Held while a leader is down, so that overlapping jobs do not bring down its successor too.
-    leader_down: tokio::sync::Mutex<()>,
+    leader_down: tokio::sync::RwLock<()>,
     /// How long the last job took, if it ended before its blow.
     escaped_in: Mutex<Option<Duration>>,
     _keeper: JoinSet<()>,
@@ -185,7 +166,7 @@ impl Local {
             _ if self.strikes_leaders() => {
                 let turn = async {
                     moment.await;
-                    (self.leader_down.lock().await, self.operator.leader_in_turn(number).await)
+                    (self.leader_down.write().await, self.operator.leader_in_turn(number).await)
                 };
                 let (_down, leader) = tokio::select! {
                     biased;
@@ -224,26 +205,16 @@ impl Local {
         drop(fs::remove_file(self.cast.parts.join(BLOW_IS_DUE)));
     }
 
-    /// Kills the leader at the time that was asked for, if any, counted from `start`.
-    pub async fn kill_leader(&self, start: Instant) -> Result<()> {
-        let Some(seconds) = self.options.cluster.kill_leader_at_s else { return Ok(()) };
-        sleep(Duration::try_from_secs_f64(seconds)?.saturating_sub(start.elapsed())).await;
-        let _down = self.leader_down.lock().await;
-        let leader = &self.cluster.coordinators[self.operator.leader_in_turn(0).await?];
-        if let Some(seconds) = self.options.cluster.freeze_s {
-            let (whole, share) =
-                (Duration::try_from_secs_f64(seconds)?, self.options.cluster.freeze_share);
-            self.count(if share.is_some() { "leader_throttled" } else { "leader_frozen" }, 1);
-            let (frozen, began) =
-                (share.map_or(whole, |it| THROTTLING.mul_f64(it)), Instant::now());
-            while began.elapsed() < whole {
-                Frozen::keep(&leader.process, frozen).await;
-                sleep(THROTTLING.saturating_sub(frozen)).await;
-            }
-            return Ok(());
-        }
-        self.count("leader_killed", 1);
-        leader.process.restart()
+    /// Plays the outages that were asked for. Their times count from `start`.
+    pub async fn play_outages(&self, start: Instant) -> Result<()> {
+        let play = async |outage: Outage| {
+            sleep(Duration::try_from_secs_f64(outage.at_s)?.saturating_sub(start.elapsed())).await;
+            let _down = self.leader_down.read().await;
+            self.count(outage.name(), 1);
+            let share = self.options.cluster.freeze_share.unwrap_or(0.5);
+            outage.strike(&self.cluster, &self.operator, share).await
+        };
+        try_join_all(self.options.outages().into_iter().map(play)).await.map(drop)
     }
 
     /// How often each fault really happened.

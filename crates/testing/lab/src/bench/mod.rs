@@ -14,6 +14,7 @@ mod meter;
 mod network;
 mod observer;
 mod options;
+mod outages;
 mod phase;
 mod record;
 mod report;
@@ -115,6 +116,7 @@ pub async fn run(options: Options, binary: &Path, dir: &Path) -> Result<Report> 
     let mut report = timings.report(options, workload, &roster.spared[0], yardstick_us)?;
     report.joined_s = joined_s;
     report.sum_up_jobs();
+    report.outages = options.outages().into_iter().map(|it| it.cost(&report.each_job)).collect();
     if let Some(local) = &rig.local {
         local.await_lies().await?;
     }

@@ -13,6 +13,7 @@ use shardproof_prover::Scheme;
 
 use super::arrivals::Shares;
 use super::network::{self, Network};
+use super::outages::{self, Kind, Outage, Outages};
 use super::start::StartAt;
 use super::taped::Reel;
 use crate::faults::Seat;
@@ -241,6 +242,10 @@ pub struct ClusterOptions {
     /// [default: 1000 in churn and market, and else for ever].
     #[arg(long, requires = "hive", value_parser = clap::value_parser!(u32).range(1..))]
     pub lifetime_s: Option<u32>,
+    /// `target` for the target's three faults, or a list like kill-leader@30+10,kill-store@60, in
+    /// seconds. The other kinds are stop-leader, freeze-leader and starve-leader.
+    #[arg(long, value_name = "KIND@AT+FOR,...", conflicts_with = "kill_leader_at_s")]
+    pub outages: Option<Outages>,
     /// Kill the leader so many seconds into the timed jobs, and start it again.
     #[arg(long, value_parser = positive)]
     pub kill_leader_at_s: Option<f64>,
@@ -301,7 +306,11 @@ impl Options {
         use Scenario::*;
         ensure!(
             self.coordinators() > 1 || !self.needs_group(),
-            "failover and --bucket-delay-ms need several coordinators"
+            "failover, --bucket-delay-ms and killing a store's member need several coordinators"
+        );
+        ensure!(
+            self.load.rate.is_some() || !matches!(self.cluster.outages, Some(Outages::Target)),
+            "--outages target needs --rate, which gives the length of the run"
         );
         ensure!(
             self.cluster.cells as usize <= self.tenants(),
@@ -361,7 +370,25 @@ impl Options {
     }
 
     fn needs_group(&self) -> bool {
-        self.scenario == Scenario::Failover || self.cluster.bucket_delay_ms.is_some()
+        self.scenario == Scenario::Failover
+            || self.cluster.bucket_delay_ms.is_some()
+            || self.outages().iter().any(|it| it.kind == Kind::KillStore)
+    }
+
+    pub(super) fn outages(&self) -> Vec<Outage> {
+        let ClusterOptions { outages, kill_leader_at_s, freeze_s, freeze_share, .. } =
+            &self.cluster;
+        let kind = match (freeze_s, freeze_share) {
+            (None, _) => Kind::KillLeader,
+            (_, None) => Kind::FreezeLeader,
+            _ => Kind::StarveLeader,
+        };
+        let one = |at_s| Outage { kind, at_s, for_s: freeze_s.unwrap_or_default() };
+        match (outages, self.load.rate) {
+            (Some(Outages::Target), Some(rate)) => outages::of_the_target(self.jobs as f64 / rate),
+            (Some(Outages::Listed(all)), _) => all.clone(),
+            _ => kill_leader_at_s.map(one).into_iter().collect(),
+        }
     }
 
     pub(super) fn coordinators(&self) -> usize {

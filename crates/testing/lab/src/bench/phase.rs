@@ -182,7 +182,7 @@ impl Rig {
         };
         let kill = async {
             match &self.local {
-                Some(local) if phase.is_timed => local.kill_leader(start).await,
+                Some(local) if phase.is_timed => local.play_outages(start).await,
                 _ => Ok(()),
             }
         };

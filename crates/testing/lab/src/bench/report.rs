@@ -11,6 +11,8 @@ use super::barriers::Barrier;
 use super::blame::{Culprits, Turn};
 use super::network::Network;
 use super::options::Scenario;
+use super::outages::{self, Cost, Pause};
+use super::summary::TARGET_S;
 use super::taped::Figures;
 use crate::rogue::Record;
 use crate::tenant::Proved;
@@ -39,6 +41,12 @@ pub struct Report {
     pub jobs: usize,
     pub verified: usize,
     pub latency_s: Option<Spread>,
+    #[serde(default)]
+    pub over_10_s: usize,
+    #[serde(default)]
+    pub longest_pause: Pause,
+    #[serde(default)]
+    pub outages: Vec<Cost>,
     pub upload_s: Option<Spread>,
     pub ack_to_proof_s: Option<Spread>,
     pub clean_latency_s: f64,
@@ -181,6 +189,11 @@ impl Job {
         self.batch.is_multiple_of(8)
     }
 
+    /// When its proof was fetched.
+    pub fn end_s(&self) -> Option<f64> {
+        Some(self.due_s + self.outcome.as_ref()?.latency_s)
+    }
+
     pub fn had_failed_attempt(&self) -> bool {
         self.outcome.as_ref().is_none_or(|outcome| outcome.attempts > 1)
     }
@@ -245,7 +258,6 @@ impl Report {
     pub(super) fn sum_up_jobs(&mut self) {
         let jobs = &self.each_job;
         let outcomes = || jobs.iter().flat_map(|job| &job.outcome);
-        let ends = jobs.iter().filter_map(|job| Some(job.due_s + job.outcome.as_ref()?.latency_s));
         let latency_of = |name: &String| {
             let own = jobs.iter().filter(|job| job.tenant == *name);
             Some((name.clone(), Sample::of(own, |job| job.latency_s)?.quantiles()))
@@ -258,10 +270,23 @@ impl Report {
         self.upload_s = Sample::of(jobs, |job| job.upload_s).map(Sample::spread);
         self.ack_to_proof_s =
             Sample::of(jobs, |job| job.latency_s - job.upload_s).map(Sample::spread);
-        self.first_proof_s = ends.min_by(f64::total_cmp);
+        self.first_proof_s = jobs.iter().filter_map(Job::end_s).min_by(f64::total_cmp);
+        self.over_10_s = outages::late(jobs);
+        self.longest_pause = Pause::longest(jobs, 0.0..f64::MAX);
         self.sent_late_s_max = jobs.iter().map(|job| job.sent_late_s).fold(0.0, f64::max);
         self.attempts_max = outcomes().map(|job| job.attempts).max().unwrap_or(0);
         self.blame_s_max = outcomes().map(|job| job.blame_s).fold(0.0, f64::max);
+    }
+
+    /// The rows that say whether the target's times were kept. They leave out no job.
+    pub(super) fn target_rows(&self) -> Vec<(&'static str, String)> {
+        let Self { over_10_s, jobs, longest_pause, .. } = self;
+        let all = Sample::of(&self.each_job, |job| job.latency_s).map(|it| {
+            let (rare, most) = (it.p99(), it.max());
+            format!("p99 {rare:.2} s, max {most:.2} s; {over_10_s} of {jobs} late, over {TARGET_S} s; {longest_pause}")
+        });
+        let outages = self.outages.iter().map(|it| ("outage", it.to_string()));
+        all.map(|it| ("all jobs", it)).into_iter().chain(outages).collect()
     }
 
     /// Names those who hold the attackers' seats.
@@ -322,6 +347,9 @@ impl fmt::Display for Report {
             ("ack to proof", self.ack_to_proof_s),
         ] {
             spread.map_or(Ok(()), |spread| row(name, spread.to_string()))?;
+        }
+        if self.offered_jobs_per_s.is_some() || !self.outages.is_empty() {
+            self.target_rows().into_iter().try_for_each(|(name, text)| row(name, text))?;
         }
         row("a batch", format!("{} bytes sent; witnesses: {}", self.slice_bytes, self.witnesses))?;
         row("T", format!("{:.3} s", self.clean_latency_s))?;

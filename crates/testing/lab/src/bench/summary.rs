@@ -8,6 +8,7 @@ use anyhow::Result;
 use serde::Serialize;
 
 use super::blame::Culprits;
+use super::outages::{self, Pause};
 use super::record::{Line, Record};
 use super::report::{JOBS_FOR_P99, Job, Outcome, Sample};
 use crate::rogue;
@@ -25,6 +26,9 @@ pub struct Summary {
     jobs_per_s: f64,
     gates_per_s: f64,
     all: Waits,
+    /// Unfinished batches too.
+    over_10_s: usize,
+    longest_pause: Pause,
     /// The batches with a failed attempt.
     spoiled: Waits,
     by_kind: BTreeMap<String, Waits>,
@@ -108,10 +112,10 @@ impl Summary {
     fn of_batches(batches: &[Batch], jobs: &[Job]) -> Self {
         let window = |seconds: f64| seconds as u64 / WINDOW_S * WINDOW_S;
         let mut proofs_over_time = BTreeMap::new();
-        for end_s in jobs.iter().filter_map(end_s) {
+        for end_s in jobs.iter().filter_map(Job::end_s) {
             *proofs_over_time.entry(window(end_s)).or_default() += 1;
         }
-        let elapsed_s = jobs.iter().filter_map(end_s).fold(f64::MIN_POSITIVE, f64::max);
+        let elapsed_s = jobs.iter().filter_map(Job::end_s).fold(f64::MIN_POSITIVE, f64::max);
         let failed = jobs.iter().filter(|job| job.outcome.is_none());
         let mut errors: Vec<_> = failed.map(ToString::to_string).collect();
         let unfinished = batches.len() - jobs.len();
@@ -122,6 +126,8 @@ impl Summary {
             jobs_per_s: all.verified as f64 / elapsed_s,
             gates_per_s: gates_proved_by(elapsed_s, jobs) / elapsed_s,
             all,
+            over_10_s: unfinished + outages::late(jobs),
+            longest_pause: Pause::longest(jobs, 0.0..f64::MAX),
             spoiled: Waits::of(batches.iter().filter(|it| it.job.as_ref().is_some_and(is_spoiled))),
             by_kind: Waits::by(batches, |batch| batch.kind.clone()),
             over_time: Waits::by(batches, |batch| window(batch.due_s)),
@@ -143,7 +149,7 @@ fn batches_due(lines: &[Line]) -> Vec<Batch> {
             }
             Line::Ended { number, job } if *number < batches.len() => {
                 (batches[*number].due_s, batches[*number].job) = (job.due_s, Some(*job.clone()));
-                now_s = end_s(job).unwrap_or(job.due_s).max(now_s);
+                now_s = job.end_s().unwrap_or(job.due_s).max(now_s);
             }
             Line::Clock { at_s } => now_s = at_s.max(now_s),
             _ => {}
@@ -153,16 +159,12 @@ fn batches_due(lines: &[Line]) -> Vec<Batch> {
     batches
 }
 
-fn end_s(job: &Job) -> Option<f64> {
-    Some(job.due_s + job.outcome.as_ref()?.latency_s)
-}
-
 fn is_spoiled(job: &Job) -> bool {
     job.outcome.as_ref().is_some_and(|it| it.attempts > 1)
 }
 
 fn gates_proved_by(at_s: f64, jobs: &[Job]) -> f64 {
-    let proved = jobs.iter().filter(|job| end_s(job).is_some_and(|end_s| end_s <= at_s));
+    let proved = jobs.iter().filter(|job| job.end_s().is_some_and(|end_s| end_s <= at_s));
     proved.map(|job| job.gates).sum::<u64>() as f64
 }
 
@@ -241,6 +243,7 @@ impl fmt::Display for Summary {
             let proofs = self.proofs_over_time.get(from_s).copied().unwrap_or(0);
             write!(f, "\ndue from {from_s:<5}{waits}{:9.1}", proofs as f64 / WINDOW_S as f64)?;
         }
+        write!(f, "\n{} over {TARGET_S} s; {}", self.over_10_s, self.longest_pause)?;
         let steps = Vec::from_iter(self.step_s.iter().map(|(step, s)| format!("{step} {s:.2} s")));
         write!(f, "\nmedian steps: {}", steps.join(", "))?;
         if let Some(cpu) = self.worker_cpu_us_per_gate {

@@ -113,7 +113,7 @@ impl Ledger {
                 // A coordinator's counts start again with each process, and each term.
                 let is_new = value < before && source + 1 < pages.len();
                 *self.sums.entry(series.into()).or_default() +=
-                    if is_new { value } else { value - before };
+                    if is_new { value } else { (value - before).max(0.0) };
             }
         }
     }

@@ -59,14 +59,14 @@ impl Figures {
         dir: &Path,
     ) -> Result<Self> {
         let (jobs, start) = (&report.each_job, start.duration_since(UNIX_EPOCH)?.as_secs_f64());
-        let end = |job: &Job| Some(job.due_s + job.outcome.as_ref()?.latency_s);
         let last_due = jobs.iter().map(|job| job.due_s).fold(0.0, f64::max);
         // A backlog is all due at once, so it counts whole.
         let (from, to) = match f64::from(reel.asked.settle_s) {
             settled if settled < last_due => (settled, last_due),
             _ => (0.0, report.elapsed_s),
         };
-        let proofs = jobs.iter().filter_map(end).filter(|at| (from..=to).contains(at)).count();
+        let proofs =
+            jobs.iter().filter_map(Job::end_s).filter(|at| (from..=to).contains(at)).count();
         let (settled, cold): (Vec<&Job>, Vec<_>) = jobs.iter().partition(|job| job.due_s >= from);
         let (spoiled, clean): (Vec<&Job>, Vec<_>) =
             settled.iter().partition(|job| job.had_failed_attempt());
@@ -85,7 +85,7 @@ impl Figures {
         }
         let traced = clean.iter().filter_map(|job| {
             let notes = by_job.get(&(job.tenant.clone(), job.batch))?;
-            Some(Traced { due: start + job.due_s, fetched: start + end(job)?, notes })
+            Some(Traced { due: start + job.due_s, fetched: start + job.end_s()?, notes })
         });
 
         let mut limits = Times::read(&reel.tape, reel.asked.batch_core_s)?.longest();
@@ -155,6 +155,7 @@ impl Figures {
             "latency",
             format!("{}; cold {cold:.1} s; alone {clean_latency_s:.2} s", seconds(self.latency_s)),
         )?;
+        report.target_rows().into_iter().try_for_each(|(name, text)| row(name, text))?;
         row("upload", seconds(self.upload_s))?;
         row("between", ms(phases.between_barriers))?;
         row("CPU ms", list(&costs.cpu_ms, 0))?;
