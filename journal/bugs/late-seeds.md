@@ -75,6 +75,8 @@ The first and the last have since passed, but only because other changes moved t
 
 ## A lone worker is prodded
 
+[A last resort](stacked-job-waits-for-slow-workers.md#the-fix-a-last-resort) has since replaced this.
+
 `just-late` holds each answer a fifth longer than the last, up to 10 s, until a request is cancelled. With no second worker none ever was, so the leader told it that it had no rival.
 Now a worker that is home to all of a run's chunks has one request of each barrier cancelled, after two allowances.
 
@@ -98,7 +100,6 @@ The table has the second at which each seed ended, on 0ea461ea. Bold ones are la
 
 Cancelling every overdue request is a little quicker here, but would send the whole queue of an overloaded fleet twice.
 This helps only against a worker that wants to keep its work. One that ignores it still costs its delay at each barrier, and the bound on waiting promises nothing then.
-The tests are the last two of the scheduler's `tests/fleet/load.rs`.
 
 ## Still open
 

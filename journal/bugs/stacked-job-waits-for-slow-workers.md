@@ -1,6 +1,6 @@
 # A stacked job waits long for slow workers
 
-**Still open.**
+**Fixed** by [a last resort](#the-fix-a-last-resort). What comes before that is as we saw it earlier.
 
 **Found by.** The simulator: 11 of 12,800 fresh seeds with `--stacked`.
 
@@ -14,7 +14,7 @@ In seed 1000842021812, it chose at 4.7 s to send a barrier's last answer at 2,95
 
 We had guessed that the times which the scheduler gives it grow with its delays. They do not: an allowance is stretched at most eightfold.
 
-**Why no fix is possible.** Every proof needs a true answer for each chunk, and only this worker or the leader can give one.
+**Why we thought that no fix was possible.** Every proof needs a true answer for each chunk, and only this worker or the leader can give one.
 
 | option | why not |
 |---|---|
@@ -46,4 +46,34 @@ An independent check compared the labs with and without that. The one with it al
 So one seed says little, and seed 4 may pass by luck. Of 239 fresh seeds whose only truthful workers delay, 110 ended sooner and 62 later. Among those with sitters it was 54 against 23, and the mean of the changed ones fell from 42.5 to 37.0 s.
 That is a small gain and no cure. In 1000842031428 the rogue chose at 8.8 s to hold an answer until 1,618 s, and a cancellation shortens no hold that has begun.
 
-**Tests.** `a_stacked_job_ends_in_time_though_only_slow_workers_are_left` is expected to fail, at seeds that are late today. It needed new ones twice, as changes moved the draws. `a_job_ends_in_time_though_its_only_truthful_worker_holds_its_answers_back` forces a plainer case, which no draw can hide. The wider prodding has no test but seed 4.
+## The fix: a last resort
+
+The table above is right that only the worker or the leader can answer. It was wrong that the requirements forbid the second. They forbid proving again *for blame*, and the leader already replays whole runs before it pays for them.
+What workers must not get is unbounded work of the leader's. So it computes one request at a time, and only for a job that has been [held for 10 s](../../docs/scheduling.md#the-last-resort).
+
+| the second at which a seed ended | 914001257 | 1000842050602 | 1000842031428 | 4 |
+|---|---:|---:|---:|---:|
+| prodding | **443** | **856** | **no end** | 230 |
+| and the last resort | 92 | 90 | 115 | 68 |
+
+Those seeds were chosen for being late. Of the 2,500 stacked seeds from 7310000, 129 have no truthful worker but a `staircase` or a `just-late`. All kept every promise.
+
+| those 129, seconds | median | mean | 90% | the three slowest |
+|---|---:|---:|---:|---|
+| prodding | 23 | 36.6 | 81 | 162, 214, 230 |
+| prodding and the last resort | 23 | 32.7 | 70 | 102, 102, 167 |
+| **the last resort alone** | 31 | 38.9 | 82 | 103, 108, 170 |
+
+Prodding still gains 6 s in the mean, since these two rogues retreat when they are cancelled. It gains nothing against a worker that does not, nor in the tail. So all of it is deleted.
+
+| also weighed | why not |
+|---|---|
+| Step in for any request of a certain age | In a backlog most are old, and the leader would work when it can least afford to. Silence of the whole fleet does not occur under load. |
+| A limit on each hold, and not on their sum | A worker that holds for 5 s at each of twelve barriers would never reach it. |
+| Stretched allowances | We had those first. A lone holder stretches them eightfold itself, and a test then found three holds of 5 s counted as none. |
+
+**The simulator stays as strict.** The leader's help would hide a request that the scheduler had lost. So the seeds have it only if every truthful worker is one of those two rogues, and the timed model never has it.
+
+**What is left.** A lone worker that answers once in every two allowances is never holding, and costs what the slowest acceptable worker may. The leader takes a core's time for a whole job, which we have not timed at full size.
+
+**Tests.** `a_stacked_job_ends_in_time_though_only_slow_workers_are_left` and `a_job_ends_in_time_though_its_only_truthful_worker_holds_its_answers_back` keep their seeds and limits, and pass. The scheduler's are in `last_resort.rs`.

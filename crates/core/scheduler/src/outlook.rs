@@ -126,6 +126,7 @@ impl Scheduler {
         self.reserve.supply += usual;
         self.pace.answered += if run.turn.is_reserved() { 0 } else { usual };
         (run.moved_at, run.is_stalled) = (self.now, false);
+        self.answered_at = self.now;
         run.uncounted += work;
         if run.is_acknowledged {
             self.queue.tenants[run.tenant].done += core::mem::take(&mut run.uncounted);

@@ -51,26 +51,13 @@ fn a_shared_fleet_that_keeps_changing_its_speeds_is_hedged_within_the_budget() {
     assert!(rig.sent.len() <= needed + 3 * needed / 100, "{} for {needed}", rig.sent.len());
 }
 
-/// The worker is at work on some of the requests with which it is prodded, and has queued the others.
 #[test]
 fn a_lone_worker_that_is_far_too_slow_loses_no_work_and_is_not_shown_as_late() {
     let (mut rig, slowness) = (Rig::warm(Tuning::default(), 2, 1), 40);
     rig.hand(0).slowness = slowness;
     (0..3).for_each(|batch| _ = rig.submit(&format!("tenant-{batch}"), batch));
     let (time, work) = (rig.finish(), 3 * 2 * slowness * STEPS.iter().sum::<u64>());
-    assert!(rig.sent.len() > 3 * 2 * STEPS.len(), "it has handed nothing back");
+    assert_eq!(rig.sent.len(), 3 * 2 * STEPS.len());
     assert!(time < work + work / 100, "{time} for {work}");
     assert!(rig.scheduler.workers().all(|it| it.late == 0));
-}
-
-#[test]
-fn a_lone_worker_that_holds_its_answers_back_sees_one_cancelled_as_if_it_had_a_rival() {
-    let mut rig = Rig::warm(Tuning::default(), 4, 1);
-    rig.hand(0).habit = Habit::SitsPolitely;
-    rig.submit("north", 0);
-    let asked = [SECOND, SECOND, 20 * SECOND].map(|time| {
-        rig.wait(time);
-        rig.sent.len()
-    });
-    assert_eq!(asked, [4, 5, 5]);
 }

@@ -3,6 +3,7 @@
 mod backstop;
 mod hostile;
 mod keys;
+mod last_resort;
 mod load;
 mod outlook;
 mod placement;

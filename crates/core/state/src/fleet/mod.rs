@@ -210,7 +210,7 @@ impl Fleet {
 
     /// Carries out the scheduler's commands.
     pub(crate) fn obey(&mut self, proving: &mut Proving) {
-        let mut given_up = Vec::new();
+        let (mut given_up, mut held) = (Vec::new(), Vec::new());
         while let Some(command) = self.scheduler.next_command() {
             match command {
                 Command::Ask {
@@ -263,10 +263,12 @@ impl Fleet {
                 Command::Admitted(run) => self.events.push_back(Event::Admitted(run)),
                 Command::CheckInputs { run, chunk } => proving.check_inputs(run, chunk),
                 Command::GiveUp { run, chunk } => given_up.push((run, chunk)),
+                Command::LastResort { run, chunk } => held.push((run, chunk)),
             }
         }
         // These change what is wanted, so they wait until every request has been sent.
         given_up.into_iter().for_each(|(run, chunk)| proving.give_up(run, chunk));
+        held.into_iter().for_each(|(run, chunk)| proving.answer_itself(run, chunk));
     }
 
     /// Those who are connected, those who have lately gone, and every convict.

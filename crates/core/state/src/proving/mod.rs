@@ -26,6 +26,7 @@ mod verdicts;
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
+    ops::Range,
     sync::Arc,
 };
 
@@ -75,6 +76,9 @@ pub struct Rules {
     pub grouping: Grouping,
     /// Whether the first barrier is asked while the witness is still arriving.
     pub starts_early: bool,
+    /// Whether the leader answers for workers who hold a run up. The lab turns it off wherever the
+    /// workers should end every job, since it would hide a request that was lost.
+    pub is_last_resort: bool,
     /// How long a receipt waits for the tenant to send a witness again, if its audit lacks a slice.
     pub wait_for_witness: Time,
     /// An unproved run that should take one core less than this is replayed at once. On a busy machine,
@@ -93,6 +97,7 @@ impl Default for Rules {
             max_attempts: u32::MAX,
             grouping: Grouping::Several,
             starts_early: true,
+            is_last_resort: true,
             wait_for_witness: 24 * 3600 * SECOND,
             quick_replay: SECOND,
             mark_lag: 2 * SECOND,
@@ -189,6 +194,8 @@ pub struct Proving {
     /// Each task that is not over, with its run and the worker whom it probably convicts.
     tasks: BTreeMap<u64, (Id, Option<Address>)>,
     tasks_so_far: u64,
+    /// Those that began with the latest request that the leader answered as the last resort.
+    last_resort: Range<u64>,
     /// By the task that replays it.
     doubts: BTreeMap<u64, Doubt>,
     /// Those whose slices are lost, by run. Its audit replays them.
@@ -247,6 +254,7 @@ impl Proving {
             failed_attempts: 0,
             tasks: BTreeMap::new(),
             tasks_so_far: 0,
+            last_resort: 0..0,
             key_waits: BTreeMap::new(),
             key_recalls,
             connected: BTreeSet::new(),

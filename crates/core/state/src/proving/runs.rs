@@ -213,6 +213,16 @@ impl Proving {
         self.with_run(id, |run| run.give_up(chunk));
     }
 
+    /// The same if they are only holding it back. They cannot make the leader compute two at once.
+    pub fn answer_itself(&mut self, id: Id, chunk: u32) {
+        let mut in_hand = self.tasks.range(self.last_resort.clone());
+        if self.rules.is_last_resort && in_hand.all(|(task, _)| self.key_waits.contains_key(task)) {
+            let first = self.tasks_so_far + 1;
+            self.give_up(id, chunk);
+            self.last_resort = first..self.tasks_so_far + 1;
+        }
+    }
+
     /// Some workers say that they cannot get this chunk's inputs.
     pub fn check_inputs(&mut self, id: Id, chunk: u32) {
         self.with_run(id, |run| run.check_inputs(chunk));

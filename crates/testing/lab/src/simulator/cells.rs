@@ -245,9 +245,7 @@ mod tests {
         assert!(2 * three < 3 * one, "known issue: it took {three} µs against {one}");
     }
 
-    /// It ignores cancellations, so prodding does not help.
     #[test]
-    #[should_panic(expected = "known issue")]
     fn a_job_ends_in_time_though_its_only_truthful_worker_holds_its_answers_back() {
         let [prompt, slow] = [0, 5].map(|wait| {
             play(1, |world| {
@@ -256,6 +254,6 @@ mod tests {
                 Ok(())
             })
         });
-        assert!(slow < prompt + 20 * SECOND, "known issue: it took {slow} µs against {prompt}");
+        assert!(slow < prompt + 20 * SECOND, "it took {slow} µs against {prompt}");
     }
 }

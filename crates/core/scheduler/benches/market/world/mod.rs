@@ -436,7 +436,10 @@ impl World {
             Command::Ping(worker) => self.post(worker, move |world, _| {
                 world.post(worker, move |world, _| world.tell(|it| it.pong(worker)));
             }),
-            Command::Admitted(_) | Command::CheckInputs { .. } | Command::GiveUp { .. } => {}
+            Command::Admitted(_)
+            | Command::CheckInputs { .. }
+            | Command::GiveUp { .. }
+            | Command::LastResort { .. } => {}
         }
     }
 
