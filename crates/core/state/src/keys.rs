@@ -20,7 +20,8 @@ pub const JOURNALS: &str = "_journals";
 pub const CUTS: &str = "cuts";
 /// Holds the evidence of each verdict.
 pub const EVIDENCE: &str = "evidence";
-/// Holds the proofs that are too large for a record.
+/// Holds the proofs that are too large for a record. Before format 10 they lay directly in it, where
+/// any tenant's job may name them, so those are never deleted.
 pub const PROOFS: &str = "proofs";
 /// Holds the receipts that are too large for a record.
 pub const RECEIPTS: &str = "receipts";
@@ -129,6 +130,21 @@ pub fn parse_pack(key: &str) -> Option<Digest> {
 /// The folder of one run.
 pub fn journal(run: Id) -> String {
     format!("{JOURNALS}/{run}")
+}
+
+/// The folder of a tenant's proofs.
+pub fn proofs(tenant: &str) -> String {
+    format!("{PROOFS}/{tenant}")
+}
+
+/// That of one batch's, in all generations. A deleted number is never used again.
+pub fn proofs_of(tenant: &str, batch: u64) -> String {
+    format!("{}/{batch:020}", proofs(tenant))
+}
+
+/// The batch in whose folder this proof lies.
+pub fn parse_proof(key: &str) -> Option<u64> {
+    key.split('/').nth(2)?.parse().ok()
 }
 
 /// A bundle, without its keys.

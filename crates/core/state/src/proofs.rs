@@ -5,6 +5,7 @@ use shardproof_prover::CutKey;
 use shardproof_verifier::{Fr, Proof, VerifiedProof, format_public, parse_public, verify};
 
 use crate::{
+    keys,
     records::{ProofRecord, Statement, Stored},
     spec::RunSpec,
 };
@@ -56,12 +57,28 @@ impl Proved {
         &self.stored
     }
 
+    /// Whether this batch may name it. A blob goes when its batch is deleted, so each has its own.
+    pub fn is_own(&self, tenant: &str, batch: u64) -> bool {
+        let Stored::Blob { key, .. } = &self.stored else { return true };
+        key.starts_with(&keys::proofs_of(tenant, batch))
+    }
+
+    /// The same proof, once its record has been saved there too.
+    pub fn saved_again(self, stored: Stored) -> Self {
+        Self { stored, ..self }
+    }
+
+    /// The proof and its public inputs.
+    pub fn record(&self) -> &ProofRecord {
+        &self.record
+    }
+
     /// Without the record, which may be large. A job needs only to know where that is stored.
     pub fn lightened(self) -> Self {
         Self { record: ProofRecord { public: Vec::new(), proof: Vec::new() }, ..self }
     }
 
-    /// The proof and its public inputs.
+    /// The same, for good.
     pub fn into_record(self) -> ProofRecord {
         self.record
     }

@@ -1,6 +1,7 @@
 //! Everything that outlives a leader, and its keys in the metadata store.
 
 mod calculator;
+mod deletion;
 mod generation;
 mod job;
 mod life;
@@ -18,6 +19,7 @@ use shardproof_writes::Write;
 
 pub use self::{
     calculator::{Calculated, CalculatorRecord},
+    deletion::{DeletionRecord, Trim},
     generation::{Beginning, Fork, GenerationRecord, Lineage, Place, StatementRecord},
     job::*,
     life::CircuitLife,
@@ -57,7 +59,8 @@ pub mod key {
     use std::ops::RangeInclusive;
 
     use shardproof_circuit::Digest;
-    use shardproof_protocol::{Address, Id, api::owner_of};
+    use shardproof_protocol::api::{Deleted, owner_of};
+    use shardproof_protocol::{Address, Id};
 
     /// The folder of all registrations.
     pub const CIRCUITS: &str = "circuit";
@@ -107,9 +110,24 @@ pub mod key {
     pub fn generations(tenant: &str) -> RangeInclusive<String> {
         generation(tenant, 0)..=generation(tenant, u64::MAX)
     }
+    /// The [`DeletionRecord`](super::DeletionRecord) of this tenant's batches and spans.
+    pub fn deleted(tenant: &str) -> String {
+        format!("deleted/{}", owner_of(tenant))
+    }
+    /// The folder of the archive's notes of deletions.
+    pub const DELETIONS: &str = "deletion";
+    /// In the archive only: holds `deleted`, before any job that it covers leaves. Later ones sort last.
+    pub fn deletion(tenant: &str, deleted: Deleted) -> String {
+        let Deleted { before_batch, before_span } = deleted;
+        format!("{DELETIONS}/{}/{before_batch:020}-{before_span:020}", owner_of(tenant))
+    }
+    /// The folder of a tenant's statements.
+    pub fn statements(tenant: &str) -> String {
+        format!("statement/{tenant}")
+    }
     /// In the archive only: a [`StatementRecord`](super::StatementRecord).
     pub fn statement(tenant: &str, statement: Digest) -> String {
-        format!("statement/{tenant}/{statement}")
+        format!("{}/{statement}", statements(tenant))
     }
     /// The tenant's first batch that is not archived.
     pub fn floor(tenant: &str) -> String {

@@ -58,21 +58,37 @@ pub fn default_cache() -> Option<PathBuf> {
 }
 
 /// Which of a tenant's jobs a command reads.
-#[derive(clap::Args, Clone, Copy)]
+#[derive(clap::Args)]
 pub struct Series {
     // It changes what is read, and is no trade-off. See journal/spans.md.
     /// Take the tenant's spans in place of its batches. Numbers are then those of spans.
     #[arg(long)]
     pub spans: bool,
+    #[command(flatten)]
+    whose: Whose,
+}
+
+/// Lets an operator read what a tenant does.
+#[derive(clap::Args)]
+pub struct Whose {
+    /// With an operator's token, the tenant that is meant.
+    #[arg(long, value_name = "NAME")]
+    tenant: Option<String>,
+}
+
+impl Whose {
+    pub fn of(&self, client: Client) -> Result<Client, Error> {
+        self.tenant.as_ref().map_or(Ok(client.clone()), |it| client.viewing(it))
+    }
 }
 
 impl Series {
-    pub fn of(self, client: Client) -> Client {
-        if self.spans { client.spans() } else { client }
+    pub fn of(&self, client: Client) -> Result<Client, Error> {
+        self.whose.of(if self.spans { client.spans() } else { client })
     }
 
     /// What one of them is called.
-    pub fn noun(self) -> &'static str {
+    pub fn noun(&self) -> &'static str {
         if self.spans { "span" } else { "batch" }
     }
 }

@@ -25,7 +25,7 @@ impl Known {
 }
 
 /// The way back from an upgrade leads to a service from before generations.
-fn unless_unknown<T>(answer: Result<T, Error>, first: T) -> Result<T, Error> {
+pub(crate) fn unless_unknown<T>(answer: Result<T, Error>, first: T) -> Result<T, Error> {
     match answer {
         Err(error) if error.code() == Some(ErrorCode::NotFound) => Ok(first),
         answer => answer,
@@ -35,12 +35,12 @@ fn unless_unknown<T>(answer: Result<T, Error>, first: T) -> Result<T, Error> {
 impl Client {
     /// The tenant's present generation. Asking does not move this client into it.
     pub async fn generation(&self) -> Result<Generation, Error> {
-        unless_unknown(self.transport.get("/v1/generation").await, Generation::default())
+        unless_unknown(self.get_own("/v1/generation").await, Generation::default())
     }
 
     /// All of them, the oldest first.
     pub async fn generations(&self) -> Result<Vec<Generation>, Error> {
-        unless_unknown(self.transport.get("/v1/generations").await, vec![Generation::default()])
+        unless_unknown(self.get_own("/v1/generations").await, vec![Generation::default()])
     }
 
     /// A client whose calls name this generation. Any other names the one that it found at its first

@@ -18,6 +18,7 @@ mod batch;
 mod cells;
 mod circuits;
 mod coordinators;
+mod deletion;
 mod error;
 mod feeds;
 mod fleet;
@@ -90,6 +91,8 @@ pub struct Client {
     /// The one whose feeds it reads, if it reads only one.
     cell: Option<u32>,
     reads_spans: bool,
+    /// The tenant whose jobs an operator's client reads.
+    tenant: Option<String>,
     generation: Arc<generations::Known>,
 }
 
@@ -102,6 +105,7 @@ impl Client {
             keys: Arc::new(KeyCache::new(config.cache)),
             cell: None,
             reads_spans: false,
+            tenant: None,
             generation: Arc::default(),
         })
     }

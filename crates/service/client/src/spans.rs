@@ -2,7 +2,7 @@
 
 use reqwest::Method;
 use serde::de::DeserializeOwned;
-use shardproof_protocol::api::{SpanRange, SpanSettings, Spanning};
+use shardproof_protocol::api::{SpanRange, SpanSettings, Spanning, Tokens};
 
 use crate::{Client, Error};
 
@@ -40,6 +40,24 @@ impl Client {
             (true, true) => "&spans=true",
             (true, false) => "?spans=true",
         };
-        self.transport.get(&format!("{path}{series}")).await
+        self.get_own(&format!("{path}{series}")).await
     }
+
+    /// For an operator: a client whose statuses, proofs and generations are this tenant's.
+    pub fn viewing(&self, tenant: &str) -> Result<Self, Error> {
+        Ok(Self { tenant: Some(checked(tenant)?.into()), ..self.clone() })
+    }
+
+    /// Gets a path about the tenant that this client is, or views.
+    pub(crate) async fn get_own<T: DeserializeOwned>(&self, path: &str) -> Result<T, Error> {
+        let Some(tenant) = &self.tenant else { return self.transport.get(path).await };
+        let separator = if path.contains('?') { '&' } else { '?' };
+        self.transport.get(&format!("{path}{separator}tenant={tenant}")).await
+    }
+}
+
+/// A name that is safe in a URL.
+pub(crate) fn checked(tenant: &str) -> Result<&str, Error> {
+    let wrong = || Error::Input(format!("{tenant:?} is no tenant's name"));
+    Tokens::is_name(tenant).then_some(tenant).ok_or_else(wrong)
 }

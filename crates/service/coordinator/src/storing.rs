@@ -17,7 +17,7 @@ use tokio::time::{sleep, timeout};
 use crate::{
     Leader, Workshop, keys,
     proofs::Proved,
-    records::{EntryRecord, Journal, Statement, Stored, copy_of, decode},
+    records::{EntryRecord, Journal, ProofRecord, Statement, Stored, copy_of, decode},
     setback::Setback,
     spec::RunSpec,
 };
@@ -187,11 +187,41 @@ pub(crate) async fn save_proof(
     proof: &VerifiedProof,
 ) -> Result<Proved, Setback> {
     let (record, saved) = Proved::once_saved(spec, public, proof);
-    let stored = Stored::save(&shop.blobs, keys::PROOFS, &record).await?;
+    let folder = keys::proofs_of(&spec.job.tenant, spec.job.batch);
+    Ok(saved(save_proof_in(&shop.blobs, &folder, &record).await?))
+}
+
+async fn save_proof_in(blobs: &Blobs, folder: &str, proof: &ProofRecord) -> Result<Stored, Error> {
+    let stored = Stored::save(blobs, folder, proof).await?;
     if let Stored::Blob { key, .. } = &stored {
-        shop.blobs.has_come_back(key).await?;
+        blobs.has_come_back(key).await?;
     }
-    Ok(saved(stored))
+    Ok(stored)
+}
+
+/// Makes another job's proof [this batch's own](Proved::is_own).
+pub(crate) async fn copy_proof(
+    blobs: &Blobs,
+    proved: Proved,
+    tenant: &str,
+    batch: u64,
+) -> Result<Proved, Error> {
+    if proved.is_own(tenant, batch) {
+        return Ok(proved);
+    }
+    let stored = save_proof_in(blobs, &keys::proofs_of(tenant, batch), proved.record()).await?;
+    Ok(proved.saved_again(stored))
+}
+
+/// Writes a lost proof again, from another job's of its statement.
+pub(crate) async fn mend_proof(blobs: &Blobs, lost: &Stored, other: &Proved) -> Result<(), Error> {
+    if let Stored::Blob { key, .. } = lost
+        && let Some((folder, _)) = key.rsplit_once('/')
+        && Stored::name(folder, other.record()).0 == *lost
+    {
+        save_proof_in(blobs, folder, other.record()).await?;
+    }
+    Ok(())
 }
 
 /// Reads a proof and verifies it again. `key` must be that of the statement's circuit.

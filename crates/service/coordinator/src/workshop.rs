@@ -6,7 +6,7 @@ use bytes::Bytes;
 use shardproof_circuit::Digest;
 use shardproof_protocol::{Id, Identity};
 use shardproof_store::{Archive, Blobs, Error, Service};
-use tokio::sync::{OwnedSemaphorePermit, watch};
+use tokio::sync::{OwnedSemaphorePermit, RwLock, watch};
 
 use crate::{
     host::{Host, OperatingSystem},
@@ -38,6 +38,8 @@ pub struct Workshop {
     /// The id under which cell 0 lists it, unless it is cell 0.
     pub(crate) listed: Option<Id>,
     pub(crate) memory: MemoryBudget,
+    /// Sweeps share it while they rewrite the archive's statements, and a merge has it alone.
+    pub(crate) rewriting: Arc<RwLock<()>>,
     pub(crate) turn: Option<Arc<OwnedSemaphorePermit>>,
 }
 
@@ -55,6 +57,7 @@ impl Workshop {
             cell: 0,
             listed: None,
             memory: MemoryBudget::new(),
+            rewriting: Arc::default(),
             turn: None,
         }
     }

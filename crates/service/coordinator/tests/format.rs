@@ -42,6 +42,7 @@ fn no_record_changes_its_shape_unless_the_format_changes_its_number() {
         CalculatorRecord,
         CircuitLife,
         Cut,
+        DeletionRecord,
         EntryRecord,
         FeedHead,
         Findings,

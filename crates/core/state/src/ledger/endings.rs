@@ -6,7 +6,7 @@ use shardproof_protocol::api::{ApiError, Seen};
 use shardproof_protocol::{Id, JobName};
 use shardproof_writes::Write;
 
-use super::{Event, Ledger, Prior, spans::is_spans, tenant::conflict};
+use super::{Event, Ledger, Prior, moved_on, spans::is_spans, tenant::conflict};
 use crate::{
     proofs::Proved,
     records::{Calculated, Cause, Effort, FailureRecord, JobRecord, MadeOf, Stage, Stored, put},
@@ -73,8 +73,7 @@ impl Ledger {
             && let Some(proof) = self.earlier_proof(tenant, statement, prior)?
         {
             self.check_workless(tenant)?;
-            self.adopt(tenant, batch, job, proof);
-            return Ok(());
+            return self.adopt_earlier(tenant, batch, job, proof);
         }
         if !job.has_witness() {
             return Err(conflict(batch, "has no usable witness; submit another"));
@@ -143,6 +142,28 @@ impl Ledger {
         let kept = Vec::from_iter(self.keep(&tenant, batch, &job));
         self.end_with_proof(&tenant, batch, job, proved, kept);
         self.share_proof(&tenant, proved);
+    }
+
+    /// Whether this batch would take an earlier proof of its statement, as far as its number says.
+    pub fn may_adopt(&self, tenant: &str, batch: u64) -> bool {
+        let has_failed = |job: &JobRecord| matches!(job.stage, Stage::Failed(_));
+        self.check_window(tenant, batch).is_ok()
+            && self.unarchived(tenant, batch).ok().is_none_or(has_failed)
+    }
+
+    /// Gives a job its copy of the proof that a [`Prior`] has found.
+    pub(super) fn adopt_earlier(
+        &mut self,
+        tenant: &str,
+        batch: u64,
+        job: JobRecord,
+        proved: &Proved,
+    ) -> Result<(), ApiError> {
+        if !proved.is_own(tenant, batch) {
+            return Err(moved_on());
+        }
+        self.adopt(tenant, batch, job, proved);
+        Ok(())
     }
 
     /// Gives a job the proof of another.

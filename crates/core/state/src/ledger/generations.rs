@@ -54,14 +54,20 @@ impl Ledger {
         self.tenants.get(name).map(|it| it.lineage.clone()).unwrap_or_default()
     }
 
-    /// Refuses a call about this batch unless its number has meant the same since the generation
-    /// that the call `named`. The leader's own calls about spans are checked against their plans.
+    /// Refuses a call about this batch if that is deleted, or unless its number has meant the same since
+    /// the generation that the call `named`.
     pub fn check_generation(
         &self,
         name: &str,
         batch: u64,
         named: Option<u64>,
     ) -> Result<(), ApiError> {
+        self.check_kept(name, batch)?;
+        self.check_named(name, batch, named)
+    }
+
+    /// The second of those. The leader's own calls about spans are checked against their plans.
+    pub fn check_named(&self, name: &str, batch: u64, named: Option<u64>) -> Result<(), ApiError> {
         let lineage = self.lineage(name);
         let current = lineage.current();
         Err(forked(match named {
@@ -94,13 +100,20 @@ impl Ledger {
         beginning: Beginning,
         archived: &Archived,
     ) -> Result<Begun, ApiError> {
-        let (Beginning::Start(batch) | Beginning::Rewind(batch)) = beginning;
-        if batch > MAX_FIRST_BATCH || after > u32::MAX.into() {
-            let why = "a batch's number must be below 2^53 here, and a generation's below 2^32";
+        let batch = beginning.batch();
+        if batch > MAX_FIRST_BATCH {
+            let why = "a batch's number must be below 2^53 here";
             return Err(ApiError::new(ErrorCode::BadRequest, why));
         }
         let (series, lineage) = (spans_of(name), self.lineage(name));
         self.check_records(&series)?;
+        if after.saturating_sub(lineage.current()) > GENERATIONS_PER_TENANT as u64 {
+            return Err(forked(format!(
+                "this call is of generation {after}, and the service has only {}. No restore can \
+                 have lost so many",
+                lineage.current()
+            )));
+        }
         match lineage.after(after).next() {
             Some((number, it)) if (number, it.beginning) == (after + 1, beginning) => {
                 return Ok(Begun::Generation(number));
@@ -113,7 +126,7 @@ impl Ledger {
                 )));
             }
             None if beginning == Beginning::Start(lineage.first()) => {
-                self.check_generation(name, batch, Some(after))?;
+                self.check_named(name, batch, Some(after))?;
                 return Ok(Begun::Generation(after));
             }
             None => self.check_beginning(name, beginning)?,
@@ -148,10 +161,14 @@ impl Ledger {
     }
 
     fn check_beginning(&mut self, name: &str, beginning: Beginning) -> Result<(), ApiError> {
+        if let Beginning::Rewind(batch) = beginning {
+            self.check_kept(name, batch)?;
+        }
         let tenant = self.tenant(name);
         let first = tenant.lineage.first();
         let is_empty = tenant.floor == first && tenant.jobs.is_empty();
         match beginning {
+            Beginning::Removal => Ok(()),
             Beginning::Start(batch) if batch < first => Err(conflict(
                 batch,
                 &format!("is before the tenant's first, {first}. To start there, rewind to it"),
@@ -179,7 +196,7 @@ impl Ledger {
     fn abandon_uploads_for(&mut self, name: &str, record: &GenerationRecord) {
         let is_void = |batch| match record.beginning {
             Beginning::Start(first) => batch < first,
-            Beginning::Rewind(from) => batch >= from,
+            withdrawal => batch >= withdrawal.batch(),
         };
         let plan = self.tenants[name].spanning.plan.as_ref();
         let series = spans_of(name);
@@ -205,16 +222,17 @@ impl Ledger {
             let writes = vec![Write::Delete(place.key(name))];
             self.events.push_back(Event::Commit { writes, ends: job.run(), starts: None });
         }
-        self.delete(kept.into_iter().map(|place| KeptRecord::key(name, place)));
+        self.delete_records(kept.into_iter().map(|place| KeptRecord::key(name, place)));
     }
 
-    fn delete(&mut self, keys: impl Iterator<Item = String>) {
+    fn delete_records(&mut self, keys: impl Iterator<Item = String>) {
         let deletes = Vec::from_iter(keys.map(Write::Delete));
         deletes.chunks(MAX_WRITES).for_each(|some| self.commit(some.to_vec()));
     }
 
     /// The job that had this number in `generation`.
     pub fn former(&self, name: &str, generation: u64, batch: u64) -> Result<Former, ApiError> {
+        self.check_kept(name, batch)?;
         let lineage = self.lineage(name);
         let missing = |why| ApiError::new(ErrorCode::NotFound, why);
         if generation > lineage.current() {
@@ -257,7 +275,7 @@ impl Ledger {
         let tenant = self.tenant(name);
         let jobs = Vec::from_iter(places.iter().filter_map(|it| tenant.withdrawn.remove(it)));
         tenant.count_workless(jobs);
-        self.delete(places.iter().map(|place| place.key(name)));
+        self.delete_records(places.iter().map(|place| place.key(name)));
         self.commit(vec![put(key::floor(name), &self.tenants[name].floor_record())]);
     }
 }
@@ -280,6 +298,9 @@ impl Tenant {
             .extend(self.kept.split_off(&from).into_keys().map(|it| before.place(it)));
         self.lineage.push(number, record, is_spans(name));
         self.spanning.follow(&self.lineage);
+        if self.lineage.is_removed() {
+            self.deleted.before = u64::MAX;
+        }
         self.floor = self.lineage.clamp(number, self.floor);
         self.next_batch = self.lineage.clamp(number, self.next_batch);
         (self.passed_over, self.uncopied, self.refused) = (0, None, None);

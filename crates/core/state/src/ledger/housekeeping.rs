@@ -34,6 +34,7 @@ impl Ledger {
             self.fail(run, Cause::DeadlinePassed.with(reason));
         }
 
+        self.settle_removals();
         self.settle_spans();
         self.promote_followers();
 
@@ -157,7 +158,9 @@ impl Ledger {
                 return Some(Due { shelved, records });
             }
             let published = tenant.next_batch - tenant.floor;
-            let end = tenant.floor + Shelf::size(published, self.limits.recent_batches)?;
+            // Deleted jobs leave by way of the archive, which keeps their statements.
+            let shown = tenant.next_batch.saturating_sub(tenant.deleted.before);
+            let end = tenant.floor + Shelf::size(published, self.limits.recent_batches.min(shown))?;
             let jobs = tenant.jobs.range(..end);
             let records =
                 jobs.map(|(_, job)| 1 + usize::from(!matches!(job.stage, Stage::Skipped))).sum();

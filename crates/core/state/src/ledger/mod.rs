@@ -3,6 +3,7 @@
 
 mod calculators;
 mod circuits;
+mod deletion;
 mod directory;
 mod endings;
 mod generations;
@@ -37,6 +38,7 @@ use shardproof_writes::Write;
 pub use self::quota::Unpaid;
 pub use self::{
     circuits::Circuits,
+    deletion::Sweep,
     generations::{Archived, Begun, Former},
     kept::Fullness,
     pauses::{Pause, Pauses},
@@ -157,6 +159,8 @@ pub struct Ledger {
     shortage: Option<kept::Shortage>,
     expected_ends: BTreeMap<Id, Time>,
     unpaid: BTreeMap<String, Unpaid>,
+    /// The operator's bound on the batches that each of these tenants keeps.
+    most_batches: BTreeMap<String, u64>,
     pauses: Pauses,
     counts: Overview,
     events: VecDeque<Event>,
@@ -193,6 +197,7 @@ impl Ledger {
             shortage: None,
             expected_ends: BTreeMap::new(),
             unpaid: BTreeMap::new(),
+            most_batches: BTreeMap::new(),
             pauses: Pauses::new(),
             counts: Overview::default(),
             events: VecDeque::new(),

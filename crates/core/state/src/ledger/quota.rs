@@ -24,7 +24,7 @@ use crate::{
 
 const CIRCUITS_PER_TENANT: usize = 64;
 /// How far ahead of its first unpublished batch a tenant may go.
-const WINDOW: u64 = 1024;
+pub const WINDOW: u64 = 1024;
 /// By how many of its published batches the archive may lag, before the window stops moving.
 const ARCHIVE_LAG: u64 = 64;
 /// A tenant is held back while so many of its runs wait for their receipts.
@@ -203,6 +203,7 @@ impl Ledger {
             }
             return Err(ApiError::new(ErrorCode::QueueFull, message).retry_after(10_000));
         }
+        self.check_most_batches(tenant, batch)?;
         match batch == next || self.unarchived(tenant, batch).is_ok() {
             true => Ok(()),
             false => self.check_archive(tenant, batch),
@@ -224,7 +225,7 @@ impl Ledger {
         Ok(())
     }
 
-    /// For a skip, or a batch that would take another's proof. Those are archived for good, like real
+    /// For a skip, or a batch that would take another's proof. Those are archived, like real
     /// proofs. But no receipt bills them, and no fleet sets their pace, so they have a quota of their own.
     pub(super) fn check_workless(&self, name: &str) -> Result<(), ApiError> {
         let is_full = |tenant: &Tenant| tenant.workless_bytes > self.quota();
@@ -233,7 +234,7 @@ impl Ledger {
         }
         let message = format!(
             "the tenant's skipped batches and repeated statements take over {} MiB of the archive: \
-             send a new statement, or ask the operator for a larger --storage-quota-mib",
+             send a new statement, delete old batches, or ask the operator for a larger --storage-quota-mib",
             self.limits.storage_quota_mib
         );
         Err(ApiError::new(ErrorCode::Forbidden, message))

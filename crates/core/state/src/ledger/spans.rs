@@ -18,7 +18,7 @@ mod repeats;
 
 use shardproof_protocol::Id;
 use shardproof_protocol::api::{
-    ApiError, ErrorCode, SpanMode, SpanRange, SpanSettings, owner_of, spans_of,
+    ApiError, Deleted, ErrorCode, SpanMode, SpanRange, SpanSettings, owner_of, spans_of,
 };
 use shardproof_writes::Write;
 
@@ -96,7 +96,7 @@ impl Ledger {
             };
             // No batch is in two spans, but an earlier `from` may be taken back.
             tenant.spanning.next_batch =
-                from.unwrap_or(usual).max(reach.batches).max(tenant.lineage.first());
+                from.unwrap_or(usual).max(reach.batches).max(tenant.lowest());
             tenant.passed_over = 0;
         }
         (tenant.spanning.mode, tenant.spanning.reach) = (mode, Some(reach));
@@ -171,8 +171,7 @@ impl Ledger {
         let plan = SpanPlan { span, statement, first: batch, batches: vec![statement.digest] };
         self.tenant(name).spanning.set_plan(Some(plan));
         self.record_spanning(name);
-        self.adopt(&series, span, JobRecord::blank(Some(statement), self.now, 0), proof);
-        Ok(())
+        self.adopt_earlier(&series, span, JobRecord::blank(Some(statement), self.now, 0), proof)
     }
 
     /// A span gets an upload, or an earlier proof, only for a plan that could still be made.
@@ -227,6 +226,7 @@ impl Ledger {
             return;
         }
         self.forget_lost_span(name);
+        self.pass_deleted_spans(name);
         let spanning = &self.tenants[name].spanning;
         let (is_off, span) = (spanning.mode == SpanMode::Off, spanning.reach().spans);
         let (job, plan) = (self.unarchived(&series, span).ok(), self.plan(name));
@@ -270,6 +270,18 @@ impl Ledger {
         (tenant.spanning.next_batch, tenant.passed_over) = (first, 0);
         tenant.spanning.reach = Some(Reach { spans: span, batches: first });
         self.record_spanning(name);
+    }
+
+    /// A restore can find a deletion that is later than the records.
+    fn pass_deleted_spans(&mut self, name: &str) {
+        let Deleted { before_batch, before_span } = self.deleted(name);
+        let spanning = &mut self.tenant(name).spanning;
+        if spanning.reach().spans < before_span && before_span < u64::MAX {
+            spanning.next_batch = spanning.next_batch.max(before_batch);
+            spanning.reach = Some(Reach { spans: before_span, batches: before_batch });
+            spanning.plan = None;
+            self.record_spanning(name);
+        }
     }
 
     /// This span is final. If it is proved, it has these batches, which need no proofs of their own.

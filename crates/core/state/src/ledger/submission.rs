@@ -368,7 +368,10 @@ impl Ledger {
                     self.check_workless(tenant)?;
                 }
                 let job = JobRecord::blank(Some(statement), self.now, allowance);
-                Ok(proof.map(|proof| self.adopt(tenant, batch, job, proof)).is_some())
+                Ok(proof
+                    .map(|it| self.adopt_earlier(tenant, batch, job, it))
+                    .transpose()?
+                    .is_some())
             }
         }
     }

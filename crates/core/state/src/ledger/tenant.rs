@@ -15,13 +15,10 @@ use super::KeySize;
 use crate::{
     records::{
         CalculatorRecord, CircuitLife, Cut, FloorRecord, JobRecord, KeptRecord, Lineage, Place,
-        Resent, SpanningRecord, Statement, TenantRecords, encode,
+        Resent, SpanningRecord, Statement, TenantRecords, Trim,
     },
     time::Time,
 };
-
-/// No blob takes less than a block of a disk.
-const LEAST_BLOB_BYTES: u64 = 4 << 10;
 
 #[derive(Clone, Default)]
 pub struct Tenant {
@@ -59,6 +56,7 @@ pub struct Tenant {
     pub workless_bytes: u64,
     /// The first batch that is neither published nor skipped.
     pub next_batch: u64,
+    pub deleted: Trim,
     pub unreadable: Option<String>,
 }
 
@@ -79,6 +77,7 @@ impl Tenant {
             floor,
             workless_bytes,
             floor_generation: _,
+            deleted,
             time_left,
             unreadable,
         } = records;
@@ -112,6 +111,7 @@ impl Tenant {
             floor,
             workless_bytes,
             next_batch: floor,
+            deleted,
             unreadable,
         };
         // The last leader may have published any of them.
@@ -130,9 +130,12 @@ impl Tenant {
 
     /// These jobs have gone to the archive.
     pub fn count_workless(&mut self, jobs: Vec<JobRecord>) {
-        let workless = jobs.iter().filter(|job| job.took_no_work());
-        let copies = workless.map(|job| 2 * LEAST_BLOB_BYTES.max(encode(job).len() as u64));
-        self.workless_bytes += copies.sum::<u64>();
+        self.workless_bytes += jobs.iter().map(JobRecord::workless_bytes).sum::<u64>();
+    }
+
+    /// The lowest number that it can have a job under.
+    pub fn lowest(&self) -> u64 {
+        self.lineage.first().max(self.deleted.before)
     }
 
     pub fn floor_record(&self) -> FloorRecord {

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 
 use shardproof_protocol::JobName;
 
-use super::Ledger;
+use super::{Ledger, quota::WINDOW};
 use crate::{
     proofs::Proved,
     records::{JobRecord, Stage, Statement},
@@ -27,8 +27,11 @@ impl Ledger {
     }
 
     /// The first durable proof of a statement wins: other live jobs for it take the same bytes.
+    /// They name the same blob too. So they must be near its batch, where a deletion looks for them.
     pub fn share_proof(&mut self, tenant: &str, proved: &Proved) {
+        let is_near = |batch| proved.stored().keeper().is_none_or(|it| it.abs_diff(batch) < WINDOW);
         let twins = self.tenant(tenant).live().filter(|(.., job)| job.states(proved.statement()));
+        let twins = twins.filter(|&(_, batch, _)| is_near(batch));
         for (batch, job) in twins.map(|(_, batch, job)| (batch, job.clone())).collect::<Vec<_>>() {
             self.adopt(tenant, batch, job, proved);
         }

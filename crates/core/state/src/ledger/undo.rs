@@ -20,6 +20,7 @@ impl Ledger {
     ) -> Answer<T> {
         self.check_writer(name)?;
         self.check_records(name)?;
+        self.check_present(name)?;
         self.tenant(name);
         let (owner, events) = (owner_of(name), self.events.len());
         let tenants =

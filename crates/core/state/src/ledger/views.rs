@@ -111,6 +111,7 @@ impl Ledger {
         tenant: &str,
         batch: u64,
     ) -> Result<Lookup<(JobStatus, Option<Stored>)>, ApiError> {
+        self.check_kept(tenant, batch)?;
         if self.is_archived(tenant, batch) {
             return Ok(Lookup::Archived(batch));
         }
@@ -124,6 +125,7 @@ impl Ledger {
         let Some(tenant) = self.tenants.get(name) else { return Vec::new() };
         let room = limit.saturating_sub(tenant.unpublished().count()) as u64;
         let from = from.unwrap_or(tenant.next_batch.saturating_sub(room).max(tenant.floor));
+        let from = from.max(tenant.deleted.before);
         let here = tenant.jobs.range(from..).map(|(&batch, job)| self.status(name, batch, job));
         let archived = (from.max(tenant.lineage.first())..tenant.floor).map(Lookup::Archived);
         archived.chain(here.map(Lookup::Here)).take(limit).collect()

@@ -4,7 +4,7 @@
 //! write begins a generation, and [`Lineage`] reads all earlier records in its light. See
 //! `journal/generations.md`.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, iter::once, ops::Range, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use shardproof_protocol::{
@@ -32,6 +32,18 @@ pub enum Beginning {
     Start(u64),
     /// It withdraws every batch from this one on.
     Rewind(u64),
+    /// The operator withdraws and deletes all its batches, and it gets no more.
+    Removal,
+}
+
+impl Beginning {
+    /// The first batch of the generation's own.
+    pub fn batch(self) -> u64 {
+        match self {
+            Self::Start(batch) | Self::Rewind(batch) => batch,
+            Self::Removal => 0,
+        }
+    }
 }
 
 /// Any generation but a tenant's first. It never changes, and is in the archive too.
@@ -164,13 +176,37 @@ impl Lineage {
         was_final.then(|| self.place_in(number - 1, batch))
     }
 
-    /// Every job that was final when it was withdrawn. The archive keeps them all.
-    pub fn withdrawn(&self) -> impl Iterator<Item = Place> {
-        self.after(0).flat_map(move |(number, record)| {
+    /// The jobs with these numbers that stand and are below `floor`, and then those that were final
+    /// when they were withdrawn. All go to the archive.
+    pub fn finals(&self, floor: u64, numbers: Range<u64>) -> impl Iterator<Item = Place> {
+        let runs = self.final_runs(floor, numbers);
+        runs.flat_map(move |(generation, run)| run.map(move |it| self.place_in(generation, it)))
+    }
+
+    /// The lowest number that one of those has.
+    pub fn lowest_final(&self, floor: u64, numbers: Range<u64>) -> Option<u64> {
+        self.final_runs(floor, numbers).filter_map(|(_, mut run)| run.next()).min()
+    }
+
+    /// Their numbers, each run of them with a generation in which it stood.
+    fn final_runs(
+        &self,
+        floor: u64,
+        Range { start, end }: Range<u64>,
+    ) -> impl Iterator<Item = (u64, Range<u64>)> {
+        let withdrawn = self.after(0).flat_map(move |(number, record)| {
             let Fork { from, published, held } = self.fork(record);
             let published = self.first_in(number - 1).max(*from)..*published;
-            published.chain(held.iter().copied()).map(move |it| self.place_in(number - 1, it))
-        })
+            let held = held.iter().map(|&it| it..it + 1);
+            once(published).chain(held).map(move |run| (number - 1, run))
+        });
+        let all = once((u64::MAX, self.first()..floor)).chain(withdrawn);
+        all.map(move |(generation, run)| (generation, run.start.max(start)..run.end.min(end)))
+    }
+
+    /// Whether the operator has removed the tenant.
+    pub fn is_removed(&self) -> bool {
+        self.records.values().next_back().is_some_and(|it| it.beginning == Beginning::Removal)
     }
 
     /// The id of the latest rewind.
@@ -181,26 +217,22 @@ impl Lineage {
     /// What the tenant is shown of one of its generations.
     pub fn show(&self, number: u64) -> Generation {
         let Some(record) = self.records.get(&number) else { return Generation::default() };
-        let withdrawn = match record.beginning {
-            Beginning::Start(_) => None,
-            Beginning::Rewind(from_batch) => {
-                Some(Withdrawn { from_batch, from_span: record.spans.from })
-            }
-        };
+        let (from_batch, from_span) = (record.beginning.batch(), record.spans.from);
+        let withdrawn = record.is_rewind().then_some(Withdrawn { from_batch, from_span });
         Generation { number, first_batch: record.first_batch, withdrawn }
     }
 }
 
 impl GenerationRecord {
     fn is_rewind(&self) -> bool {
-        matches!(self.beginning, Beginning::Rewind(_))
+        !matches!(self.beginning, Beginning::Start(_))
     }
 }
 
 /// What the archive has under a statement: a proof, and the first job that had the statement.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StatementRecord {
-    /// [`Stored::NO_PROOF`] if only a span has proved it.
+    /// [`Stored::NO_PROOF`] if only a span has proved it, or a job that had it is deleted.
     pub proof: Stored,
     /// It gives way to a later job once it is withdrawn. Before format 10 there is none.
     #[serde(deserialize_with = "none_at_the_end", skip_serializing_if = "Option::is_none")]

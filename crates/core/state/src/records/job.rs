@@ -10,8 +10,11 @@ use shardproof_protocol::{
 use shardproof_prover::Scheme;
 use shardproof_verifier::Fr;
 
-use super::{Stored, receipt::none_at_the_end};
+use super::{Stored, encode, receipt::none_at_the_end};
 use crate::{keys::SliceRef, time::Time};
+
+/// No blob takes less than a block of a disk.
+const LEAST_BLOB_BYTES: u64 = 4 << 10;
 
 /// How a circuit is cut, for good. It is enough to make lost keys again, and to know them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -285,6 +288,11 @@ impl JobRecord {
         matches!(self.stage, Stage::Proved(_) | Stage::Skipped) && self.effort.barriers_passed == 0
     }
 
+    /// What the archive holds for it, if it took no work.
+    pub fn workless_bytes(&self) -> u64 {
+        if self.took_no_work() { 2 * LEAST_BLOB_BYTES.max(encode(self).len() as u64) } else { 0 }
+    }
+
     /// Its run, if it is live.
     pub fn run(&self) -> Option<Id> {
         if let Stage::Live { run } = self.stage { Some(run) } else { None }
@@ -293,6 +301,11 @@ impl JobRecord {
     /// Its proof, if it has one.
     pub fn proof(&self) -> Option<&Stored> {
         if let Stage::Proved(proof) = &self.stage { Some(proof) } else { None }
+    }
+
+    /// The batch in whose folder its proof lies: this one, or a twin.
+    pub fn keeper(&self) -> Option<u64> {
+        self.proof()?.keeper()
     }
 
     /// The batches that it covers, if it is a span that says so.

@@ -9,9 +9,9 @@ use shardproof_protocol::{Address, Id, api::spans_of};
 use shardproof_writes::REBUILT;
 
 use super::{
-    CalculatorRecord, CircuitLife, Convict, Cut, DoubtRecord, EntryRecord, FeedHead, FloorRecord,
-    GenerationRecord, JobRecord, Journal, KeptRecord, Lineage, Place, Resent, SpanningRecord,
-    Stored, UploadRecord, Verdicts, decode,
+    CalculatorRecord, CircuitLife, Convict, Cut, DeletionRecord, DoubtRecord, EntryRecord,
+    FeedHead, FloorRecord, GenerationRecord, JobRecord, Journal, KeptRecord, Lineage, Place,
+    Resent, SpanningRecord, Stored, Trim, UploadRecord, Verdicts, decode,
 };
 use crate::time::Time;
 
@@ -46,6 +46,8 @@ pub struct TenantRecords {
     pub workless_bytes: u64,
     /// Likewise.
     pub(crate) floor_generation: u64,
+    /// The jobs above may be among those that are deleted, until they are archived.
+    pub deleted: Trim,
     /// For live runs, as last noted.
     pub time_left: BTreeMap<Id, Time>,
     /// A key of this tenant's that cannot be read. Any batch might then be anything, so `jobs` is empty.
@@ -53,10 +55,13 @@ pub struct TenantRecords {
 }
 
 impl TenantRecords {
-    /// Its floor's record sorts before its generations', and all that has a place sorts after them.
+    /// The records of its deletions and its floor sort before its generations', and all that has a place sorts after them.
     fn add_generation(&mut self, number: u64, record: GenerationRecord, is_of_spans: bool) {
         self.lineage.push(number, record, is_of_spans);
         self.spanning.follow(&self.lineage);
+        if self.lineage.is_removed() {
+            self.deleted.before = u64::MAX;
+        }
         if number > self.floor_generation {
             self.floor = self.lineage.clamp(number, self.floor);
         }
@@ -78,8 +83,8 @@ impl TenantRecords {
     /// Those that the archive must have, in the same order.
     pub fn archived(&self) -> impl Iterator<Item = Place> {
         let is_here = |it: &Place| self.withdrawn.get(it).is_some_and(JobRecord::is_final);
-        let standing = (self.lineage.first()..self.floor).map(|batch| self.lineage.place(batch));
-        standing.chain(self.lineage.withdrawn().filter(move |it| !is_here(it)))
+        let all = self.lineage.finals(self.floor, self.deleted.before..u64::MAX);
+        all.filter(move |it| !is_here(it))
     }
 }
 
@@ -179,6 +184,7 @@ impl Records {
             records.may_name_blobs |= [
                 "calculator/",
                 "circuit/",
+                "deleted/",
                 "floor/",
                 "generation/",
                 "job/",
@@ -212,7 +218,7 @@ impl Records {
             ["circuit" | "retired" | "job" | "floor", tenant, ..] => {
                 self.tenant(tenant).unreadable = Some(key.into())
             }
-            ["generation", tenant, _] => {
+            ["generation" | "deleted", tenant, ..] => {
                 for name in [tenant, &spans_of(tenant)] {
                     self.tenant(name).unreadable = Some(key.into());
                 }
@@ -265,6 +271,11 @@ impl Records {
                 let (number, record): (_, GenerationRecord) = (number.parse()?, decode(value)?);
                 self.tenant(tenant).add_generation(number, record.clone(), false);
                 self.tenant(&spans_of(tenant)).add_generation(number, record, true);
+            }
+            ["deleted", tenant] => {
+                let DeletionRecord { batches, spans } = decode(value)?;
+                self.tenant(tenant).deleted = batches;
+                self.tenant(&spans_of(tenant)).deleted = spans;
             }
             ["job", tenant, name] => {
                 let tenant = self.tenant(tenant);

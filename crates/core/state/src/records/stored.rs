@@ -75,6 +75,11 @@ impl Stored {
         [key.clone()].into_iter().chain(copy_of(key)).collect()
     }
 
+    /// If it is a proof in the folder of a batch, that batch.
+    pub fn keeper(&self) -> Option<u64> {
+        if let Self::Blob { key, .. } = self { keys::parse_proof(key) } else { None }
+    }
+
     /// Whether the record that held it could not be read.
     pub fn is_lost(&self) -> bool {
         matches!(self, Self::Lost(_))

@@ -10,7 +10,7 @@ use serde::Deserialize;
 use shardproof_circuit::Digest;
 use shardproof_coordinator::connection_limits::Pass;
 use shardproof_coordinator::reloading::Reloading;
-use shardproof_protocol::api::{ErrorCode, Tokens, spans_of};
+use shardproof_protocol::api::{ErrorCode, Keeping, Tokens, spans_of};
 use tokio::sync::watch;
 use utoipa::IntoParams;
 
@@ -33,10 +33,25 @@ pub struct Holders(Reloading<Listed>);
 #[derive(Debug)]
 struct Listed {
     callers: HashMap<String, Caller>,
-    shares: Shares,
+    /// The hashes of those that only read.
+    readers: HashSet<String>,
+    terms: Terms,
+}
+
+/// What the operator promises tenants, and asks of them.
+#[derive(Clone, Debug, PartialEq)]
+pub(super) struct Terms {
+    /// As [`Tokens::shares`] gives them.
+    pub shares: BTreeMap<String, (f64, Option<Duration>)>,
+    pub keeping: BTreeMap<String, Keeping>,
 }
 
 impl Listed {
+    fn token(&self, hash: String) -> Option<Token> {
+        let caller = self.callers.get(&hash)?.clone();
+        Some(Token { caller, is_read_only: self.readers.contains(&hash), hash })
+    }
+
     /// A mistake elsewhere in the file must not keep alive a token that was taken out, or commented
     /// out. A file that names no token at all is no edit of the last one, and changes nothing.
     fn still_in(&self, unsound: &str) -> Option<Self> {
@@ -52,7 +67,10 @@ impl Listed {
         }
         let mut callers = self.callers.clone();
         callers.retain(|hash, _| named.contains(hash));
-        (!callers.is_empty()).then(|| Self { callers, shares: self.shares.clone() })
+        // The edit may be meant to lengthen a retention, so nothing is deleted meanwhile.
+        let mut terms = self.terms.clone();
+        terms.keeping.values_mut().for_each(|it| it.days = None);
+        (!callers.is_empty()).then(|| Self { callers, readers: self.readers.clone(), terms })
     }
 }
 
@@ -64,9 +82,6 @@ pub(super) fn routes() -> Router<Api> {
     };
     Router::new().route("/accepts/{hash}", get(accepts))
 }
-
-/// As [`Tokens::shares`] gives them.
-pub(super) type Shares = BTreeMap<String, (f64, Option<Duration>)>;
 
 /// Parses a tenants file. An error quotes no token.
 pub fn read_tokens(text: &str) -> anyhow::Result<Tokens> {
@@ -88,20 +103,23 @@ impl Holders {
             tracing::warn!("the tenants file holds tokens in the clear, where hashes would do");
         }
         let shares = tokens.shares().map_err(anyhow::Error::msg)?;
-        let tenants = tokens.tenants.into_iter().map(|(name, list)| (Caller::Tenant(name), list));
+        let readers = tokens.readers.values().flatten().cloned().collect();
+        let tenants = tokens.tenants.into_iter().chain(tokens.readers);
+        let tenants = tenants.map(|(name, list)| (Caller::Tenant(name), list));
         let others = [
             (Caller::Operator, tokens.operators),
             (Caller::Market, tokens.markets),
             (Caller::Judge, tokens.judges),
         ];
         let each = |(caller, list): (Caller, Vec<String>)| list.into_iter().zip(repeat(caller));
-        Ok(Listed { callers: tenants.chain(others).flat_map(each).collect(), shares })
+        let callers = tenants.chain(others).flat_map(each).collect();
+        Ok(Listed { callers, readers, terms: Terms { shares, keeping: tokens.keeping } })
     }
 
-    /// The tenants' reservations, and what returns once they have changed.
-    pub(super) fn shares(&self) -> (Shares, impl Future<Output = ()> + use<>) {
+    /// The tenants' terms, and what returns once they have changed.
+    pub(super) fn terms(&self) -> (Terms, impl Future<Output = ()> + use<>) {
         let listed = self.0.get();
-        (listed.shares.clone(), self.0.until(move |now| now.shares != listed.shares))
+        (listed.terms.clone(), self.0.until(move |now| now.terms != listed.terms))
     }
 
     /// From then on the connection is the caller's, and no stranger's. It lasts no longer than the token.
@@ -109,12 +127,15 @@ impl Holders {
         let unknown = "send a valid token, as `Authorization: Bearer TOKEN`";
         let token = self.token(&parts.headers);
         let token = token.ok_or_else(|| refuse(ErrorCode::Unauthenticated, unknown))?;
-        let caller = token.caller.clone();
+        let (caller, is_read_only) = (token.caller.clone(), token.is_read_only);
         if let Some(LatestToken(latest)) = parts.extensions.get() {
             latest.send_replace(Some(token));
         }
         if let Some(connection) = parts.extensions.get::<Arc<Pass<Caller>>>() {
             connection.log_in(&caller);
+        }
+        if is_read_only && !parts.method.is_safe() {
+            return Err(refuse(ErrorCode::Forbidden, "this token is read-only"));
         }
         Ok(caller)
     }
@@ -122,15 +143,12 @@ impl Holders {
     pub(super) fn token(&self, headers: &HeaderMap) -> Option<Token> {
         let (scheme, token) = headers.get(AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
         let hash = Tokens::hash(token.trim());
-        let caller = self.0.get().callers.get(&hash)?.clone();
-        scheme.eq_ignore_ascii_case("bearer").then_some(Token { hash, caller })
+        self.0.get().token(hash).filter(|_| scheme.eq_ignore_ascii_case("bearer"))
     }
 
     /// Returns once the token is no longer its caller's.
     pub(super) fn revoked(&self, token: Option<Token>) -> impl Future<Output = ()> + use<> {
-        self.0.until(move |all| {
-            token.as_ref().is_none_or(|it| all.callers.get(&it.hash) != Some(&it.caller))
-        })
+        self.0.until(move |all| token.as_ref().is_none_or(|it| all.token(it.hash.clone()) != token))
     }
 
     /// Returns once that is so of the token of a connection's latest call.
@@ -148,10 +166,11 @@ impl Holders {
 }
 
 /// A token that was valid when it was shown.
-#[derive(Clone)]
+#[derive(Clone, PartialEq)]
 pub(super) struct Token {
     pub hash: String,
     pub caller: Caller,
+    pub is_read_only: bool,
 }
 
 /// The latest valid one on a connection. A call is over only when its connection has another.
@@ -304,6 +323,13 @@ mod tests {
             format!("operators = ['sha256:{token}']"),
             format!("operator = ['{token}']"),
             format!("[tenants]\na = ['{token}'"),
+            format!("[tenants]\na = []\n[readers]\nb = ['{token}']"),
+            format!("[tenants]\na = ['{token}']\n[readers]\na = ['{token}']"),
+            format!("[tenants]\na = ['{token}']\n[keeping]\nb.days = 1"),
+            format!("[tenants]\na = ['{token}']\n[keeping]\na.days = 0"),
+            format!("[tenants]\na = ['{token}']\n[keeping]\na.days = -1"),
+            format!("[tenants]\na = ['{token}']\n[keeping]\na.days = nan"),
+            format!("[tenants]\na = ['{token}']\n[keeping]\na.most_batches = 0"),
         ] {
             let error = Holders::parse(&bad).expect_err(&bad);
             assert!(!format!("{error:#}").contains(token), "{error}");
@@ -314,7 +340,8 @@ mod tests {
     fn reservations_leave_a_fifth_of_the_fleet_and_those_without_a_share_divide_the_rest() {
         let parse =
             |text| Holders::parse(&format!("[tenants]\na=[]\nb=[]\nc=[]\n[reservations]\n{text}"));
-        let shares = parse("a.share = 0.3\nb.target_s = 10\nc.target_s = 0.5").unwrap().shares;
+        let shares = parse("a.share = 0.3\nb.target_s = 10\nc.target_s = 0.5").unwrap();
+        let shares = shares.terms.shares;
         let targets =
             [None, Some(10_000), Some(500)].map(|it| it.map(super::Duration::from_millis));
         assert!(shares.into_values().eq([0.3, 0.25, 0.25].into_iter().zip(targets)));

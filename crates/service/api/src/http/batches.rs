@@ -156,6 +156,7 @@ async fn proof_page(
 ) -> Result<ProofPage, ApiError> {
     let history = Some(leader.history(&lineage).await?);
     if from < lineage.first() {
+        leader.check_kept(tenant, from).await?;
         let next = leader.lineage(tenant).await?.first();
         return Ok(ProofPage { proofs: Vec::new(), next, history });
     }

@@ -10,6 +10,7 @@ mod capacity;
 mod cells;
 mod circuits;
 mod dashboard;
+mod deletions;
 mod error;
 mod events;
 mod feeds;
@@ -147,7 +148,8 @@ pub async fn serve(
 /// What one cell's routes need done beside the calls.
 async fn keep_up(Api { node, intake, holders, forwarder, .. }: Api) {
     let revoked = |tenant: &str, hash: &str| {
-        let token = auth::Token { hash: hash.into(), caller: auth::Caller::Tenant(tenant.into()) };
+        let caller = auth::Caller::Tenant(tenant.into());
+        let token = auth::Token { hash: hash.into(), caller, is_read_only: false };
         holders.revoked(Some(token)).boxed().shared()
     };
     tokio::select! {
@@ -155,16 +157,17 @@ async fn keep_up(Api { node, intake, holders, forwarder, .. }: Api) {
         never = intake.collect() => match never {},
         never = intake.watch_disk() => match never {},
         never = forwarder.watch() => match never {},
-        never = pass_on_reservations(&node, &holders) => never,
+        never = pass_on_terms(&node, &holders) => never,
     }
 }
 
-/// To each term of this coordinator's, and again whenever the file changes them.
-async fn pass_on_reservations(node: &Node, holders: &Holders) -> ! {
+/// To each of this coordinator's terms as leader, and again whenever the file changes them.
+async fn pass_on_terms(node: &Node, holders: &Holders) -> ! {
     loop {
-        let (leader, (shares, changed)) = (node.elected().await, holders.shares());
-        leader.reserve(shares).await;
+        let (leader, (terms, changed)) = (node.elected().await, holders.terms());
+        leader.reserve(terms.shares).await;
         tokio::select! {
+            never = leader.enforce(terms.keeping) => never,
             () = changed => {}
             () = node.deposed(&leader) => {}
         }
@@ -178,6 +181,7 @@ fn router(api: Api) -> Router {
             inputs::routes,
             spans::routes,
             generations::routes,
+            deletions::routes,
             seen::routes,
             fleet::routes,
             feeds::routes,

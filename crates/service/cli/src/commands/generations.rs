@@ -4,7 +4,7 @@ use anyhow::Result;
 use shardproof_protocol::api::{Generation, Withdrawn};
 
 use crate::output::{Outcome, Output};
-use crate::service::{InGeneration, Service, lines};
+use crate::service::{InGeneration, Service, Whose, lines};
 
 #[derive(clap::Subcommand)]
 pub enum Args {
@@ -27,15 +27,20 @@ pub enum Args {
         tenant: InGeneration,
     },
     /// List the tenant's starts and rewinds. The last is its present generation.
-    Generations(Service),
+    Generations {
+        #[command(flatten)]
+        whose: Whose,
+        #[command(flatten)]
+        service: Service,
+    },
 }
 
 pub fn run(args: Args, output: Output) -> Result<Outcome> {
     let begun = match args {
         Args::Start { batch, tenant } => tenant.call(async |c| Ok(c.start(batch).await?)),
         Args::Rewind { from, tenant } => tenant.call(async |c| Ok(c.rewind(from).await?)),
-        Args::Generations(service) => {
-            let all = service.call(async |c| Ok(c.generations().await?))?;
+        Args::Generations { whose, service } => {
+            let all = service.call(async |c| Ok(whose.of(c)?.generations().await?))?;
             return output.yes(&all, lines(&all, "none", describe));
         }
     }?;

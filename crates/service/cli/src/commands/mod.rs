@@ -13,6 +13,7 @@ mod configure;
 mod contract;
 mod convert;
 pub mod coordinator;
+mod deletion;
 mod doctor;
 mod earnings;
 mod evidence;
@@ -90,6 +91,8 @@ pub enum Command {
     Steer(steer::Args),
     #[command(flatten)]
     Generations(generations::Args),
+    #[command(flatten)]
+    Deletion(deletion::Args),
     Workers(workers::Args),
     Capacity(capacity::Args),
     Autoscale(autoscale::Args),
@@ -162,6 +165,7 @@ impl Command {
             Self::Relay(args) => relay::run(*args, output),
             Self::Steer(args) => steer::run(args, output),
             Self::Generations(args) => generations::run(args, output),
+            Self::Deletion(args) => deletion::run(args, output),
             Self::Workers(args) => workers::run(args, output),
             Self::Capacity(args) => capacity::run(args, output),
             Self::Autoscale(args) => autoscale::run(args, output),

@@ -1,7 +1,7 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
-use shardproof_protocol::api::JobState;
+use shardproof_protocol::api::{JobState, Withdrawn};
 
 use crate::files;
 use crate::output::{Outcome, Output};
@@ -31,12 +31,21 @@ pub fn run(args: Args, output: Output) -> Result<Outcome> {
     let OneBatch { batch, service } = args.target;
     let generation = service.generation;
     service.call(async |client| {
-        let (client, noun) = (args.series.of(client), args.series.noun());
+        let (client, noun) = (args.series.of(client)?, args.series.noun());
         if args.wait && args.series.spans {
             await_span(&client, batch).await?;
         }
+        let mut withdrawn_by = None;
         let published = if let Some(generation) = generation {
-            client.proof_in(generation, batch).await?
+            let published = client.proof_in(generation, batch).await?;
+            let from = |it: Withdrawn| if args.series.spans { it.from_span } else { it.from_batch };
+            let mut later = client.generations().await?.into_iter();
+            withdrawn_by = later
+                .find(|it| {
+                    it.number > generation && it.withdrawn.is_some_and(|it| from(it) <= batch)
+                })
+                .map(|it| it.number);
+            published
         } else {
             let job =
                 if args.wait { wait(&client, batch).await? } else { client.status(batch).await? };
@@ -52,9 +61,12 @@ pub fn run(args: Args, output: Output) -> Result<Outcome> {
         for (path, bytes) in [(&args.public, &public), (&args.proof, &published.proof)] {
             path.iter().try_for_each(|path| files::write(path, bytes))?;
         }
-        output.yes(
-            &published,
-            format_args!("{noun} {batch}: a proof of {} bytes", published.proof.len()),
-        )
+        let (mut json, bytes) = (serde_json::to_value(&published)?, published.proof.len());
+        let mut text = format!("{noun} {batch}: a proof of {bytes} bytes");
+        if let Some(number) = withdrawn_by {
+            json["withdrawn_by"] = number.into();
+            text += &format!(". It is withdrawn, by the rewind that began generation {number}");
+        }
+        output.yes(json, text)
     })
 }

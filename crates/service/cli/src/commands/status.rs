@@ -30,7 +30,7 @@ pub struct Args {
 
 pub fn run(args: Args, output: Output) -> Result<Outcome> {
     args.service.call(async |client| {
-        let client = args.series.of(client);
+        let client = args.series.of(client)?;
         match args.batch {
             Some(batch) if args.wait => {
                 if args.series.spans {

@@ -15,21 +15,20 @@ async fn each_operation_admits_only_its_roles() {
     let service = Service::start(Shape { workers: 0, ..SMALL }).await;
     for operation in service.document.operations() {
         let (method, path) = (&operation.method, operation.path);
-        let admitted = match path.split(['/', '.']).nth(2) {
-            None => continue,
-            Some("cells") if method != "GET" => "operator",
-            Some("verdicts" | "evidence" | "cells") => "alice operator market",
-            Some("workers" | "receipts" | "revocations" | "capacity" | "drains") => {
-                "operator market"
-            }
-            Some("overview" | "tenants") => "operator",
-            Some("batches" | "proofs" | "events" | "generation" | "generations")
-                if method == "GET" =>
-            {
-                "alice operator"
-            }
-            Some(_) => "alice",
-        };
+        let admitted =
+            match path.split(['/', '.']).nth(2) {
+                None => continue,
+                Some("cells") if method != "GET" => "operator",
+                Some("verdicts" | "evidence" | "cells") => "alice operator market",
+                Some("workers" | "receipts" | "revocations" | "capacity" | "drains") => {
+                    "operator market"
+                }
+                Some("overview" | "tenants" | "tenant") => "operator",
+                Some(
+                    "batches" | "proofs" | "events" | "generation" | "generations" | "deleted",
+                ) if method == "GET" => "alice operator",
+                Some(_) => "alice",
+            };
         let whose = if operation.takes("tenant") { "?tenant=alice" } else { "" };
         let request = format!("{method} {}{whose}", path.replace(['{', '}'], ""));
         for stranger in ["", "0123456789abcdef0123456789abcdef"] {

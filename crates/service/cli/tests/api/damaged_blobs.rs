@@ -5,14 +5,13 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use futures::future::join_all;
-use shardproof_circuit::{Builder, Digest};
+use shardproof_circuit::Digest;
 use shardproof_client::Slicing;
 use shardproof_coordinator::{keys, records::key};
 use shardproof_lab::cluster::Role;
 use shardproof_lab::damage::make_unreadable;
 use shardproof_protocol::api::{ErrorCode, FailureCode};
 use shardproof_prover::CutKey;
-use shardproof_verifier::Fr;
 
 use crate::service::{MIXED, SMALL, Service, Shape, by, eventually};
 
@@ -245,13 +244,8 @@ async fn a_restore_mends_either_copy_of_a_pack_from_the_other() {
 
 #[tokio::test]
 async fn a_proof_in_a_blob_keeps_its_bytes_with_one_bad_file_or_when_it_is_made_again() {
-    let (service, mut builder) = (Service::start(SMALL).await, Builder::new());
-    let inputs = Vec::from_iter((1..=120).map(|it| builder.public_input(-Fr::from(it))));
-    inputs.into_iter().reduce(|sum, it| builder.add(sum, it));
-    let (circuit, witness) = builder.finish().unwrap();
-    let (files, alice) = (["wide", "wide.wtns"].map(|it| service.folder.path(it)), &service.alice);
-    circuit.write_to(&files[0]).unwrap();
-    witness.write_to(&files[1]).unwrap();
+    let service = Service::start(SMALL).await;
+    let (files, alice) = (service.wide(), &service.alice);
     let circuit = alice.register(&files[0], None, |_| ()).await.unwrap().id;
     let prove = async |batch| {
         alice.submit(circuit, batch, &files[1], <_>::default()).await.unwrap();
@@ -259,7 +253,8 @@ async fn a_proof_in_a_blob_keeps_its_bytes_with_one_bad_file_or_when_it_is_made_
         alice.proof(batch).await.unwrap().proof
     };
     let proof = prove(0).await;
-    let copies = fs::read_dir(service.blob(keys::PROOFS)).unwrap().map(|it| it.unwrap().path());
+    let copies = fs::read_dir(service.blob(&keys::proofs_of("alice", 0))).unwrap();
+    let copies = copies.map(|it| it.unwrap().path());
     let copies = Vec::from_iter(copies);
     let sound = fs::read(&copies[0]).unwrap();
     let served = async || service.impatient("alice").proof(0).await.map(|it| it.proof);

@@ -167,6 +167,11 @@ async fn every_operation_succeeds_as_documented() {
         service.get("alice", path).await.ok();
     }
 
+    service.call("bob", "POST /v1/delete", r#"{"before": 7}"#).await.ok();
+    service.get("bob", "/v1/deleted").await.ok();
+    service.edit_tokens(|tokens| drop(tokens.tenants.remove("bob"))).await;
+    service.call("operator", "DELETE /v1/tenant?tenant=bob", "").await.ok();
+
     let mut exercised = service.exercised.lock().unwrap().clone();
     // It never ends, so `jobs` reads it by itself.
     exercised.insert("GET /v1/events".into());

@@ -1,5 +1,6 @@
-//! Starting at a later batch, and rewinding.
+//! Starting at a later batch, rewinding, and deleting.
 
+mod deletion;
 mod restores;
 mod spans;
 
@@ -113,10 +114,12 @@ async fn proved_batches_are_replaced_and_their_proofs_can_still_be_read() {
     }
     assert_eq!(code(service.alice.proof_in(0, 4).await), ErrorCode::NotFound);
     assert_eq!(code(service.alice.proof_in(2, 0).await), ErrorCode::NotFound);
+    let withdrawn = service.command(0, "proof --batch 1 --generation 0");
     assert_eq!(
-        service.command(0, "proof --batch 1 --generation 0")["public"],
-        json!(service.public(1))
+        [&withdrawn["public"], &withdrawn["withdrawn_by"]],
+        [&json!(service.public(1)), &json!(1)]
     );
+    assert!(service.command(0, "proof --batch 0 --generation 0")["withdrawn_by"].is_null());
     let page = service.alice.proofs(0).await.unwrap();
     assert!(page.proofs.iter().map(|it| &it.proof).eq([&old[0]].into_iter().chain(&new)));
     service.await_receipts(7).await;
@@ -164,6 +167,7 @@ async fn a_late_or_repeated_call_from_before_a_rewind_changes_nothing() {
     assert_eq!(code(old.retry(2).await), ErrorCode::Forked);
     assert_eq!(code(old.rewind(1).await), ErrorCode::Forked);
     service.command(2, "rewind --from 0 --generation 0");
+    service.command(2, "rewind --from 0 --generation 4294967295");
     assert_eq!(service.command(0, "rewind --from 2 --generation 0")["number"], 1);
     // A batch that the generations share is still its to send.
     assert_eq!(service.submit_as(&old, 1, 1).await, None);

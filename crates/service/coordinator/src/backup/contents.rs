@@ -183,7 +183,7 @@ impl Copier {
         each(packs.values(), async |slices| self.pack(upload, slices, need).await).await
     }
 
-    /// What is kept for good.
+    /// What is kept until its tenant deletes it, or for good.
     pub async fn all_else(&self, records: &Records) -> Result<()> {
         let tenants = &records.ledger.tenants;
         let circuits = tenants.values().flat_map(|tenant| {
@@ -214,8 +214,10 @@ impl Copier {
                     .for_each(|(record, it)| _ = spanned.entry(record).or_insert(it));
             }
             // Only now, or one might land on the proof that a repeat of its statement has.
+            self.deleted_statements(name, tenant.deleted.before).await?;
             each(spanned, async |(record, it)| self.note_spanned(&record, &it).await).await?;
-            proofs.extend(tenant.places().filter_map(|(_, job)| proof_of(job)));
+            let kept = tenant.places().filter(|(place, _)| place.batch >= tenant.deleted.before);
+            proofs.extend(kept.filter_map(|(_, job)| proof_of(job)));
             self.proofs(proofs).await?;
         }
         let receipt = async |number| {
@@ -337,6 +339,29 @@ impl Copier {
             self.history.put(record, Entry::Add(self.format, encode(own))).await?;
         }
         Ok(())
+    }
+
+    /// No job names the statement of a deleted one, so these alone are found by a listing.
+    async fn deleted_statements(&self, tenant: &str, before: u64) -> Result<()> {
+        let has_some = (1..u64::MAX).contains(&before);
+        let Some(from) = self.from.as_ref().filter(|_| has_some) else { return Ok(()) };
+        let (archive, folder) = (self.archive_in(from), key::statements(tenant));
+        let mut records = archive.list(&folder).await?;
+        let unarchived = self.unarchived.range(format!("{folder}/")..format!("{folder}0"));
+        records.extend(unarchived.map(|(record, _)| record.clone()));
+        records.retain(|record| !self.present.contains(&format!("archive/{record}")));
+        each(records, async |record| {
+            let value = self.unless_lost(&record, archive.get(&record).await)?;
+            let value = value.or_else(|| self.unarchived.get(&record).cloned());
+            if let Some(Ok(StatementRecord { place, .. })) = value.map(|it| decode(&it))
+                && place.is_none_or(|it| it.batch < before)
+            {
+                let bare = encode(&StatementRecord { proof: Stored::NO_PROOF, place });
+                self.history.put(&record, Entry::Add(self.format, bare)).await?;
+            }
+            Ok(())
+        })
+        .await
     }
 
     /// A batch whose proof is lost serves any other of its statement.

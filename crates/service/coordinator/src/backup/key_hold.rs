@@ -1,7 +1,7 @@
-//! A retired circuit's shards stay while a backup runs, since its snapshot may have the circuit.
+//! A retired circuit's shards and deleted jobs stay while a backup runs, since its snapshot may have them.
 //!
 //! Copying keys may take longer than the leader holds witnesses. So the backup keeps leaving the time
-//! in a folder of its own, which a leader looks at before it deletes a shard.
+//! in a folder of its own, which a leader looks at before it deletes any.
 
 use std::time::{Duration, SystemTime};
 

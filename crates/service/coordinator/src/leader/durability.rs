@@ -109,13 +109,13 @@ impl<'a, T> Committed<'a, T> {
         Ok(Marked(answer))
     }
 
-    /// Only a conflict or a fork waits for these records.
+    /// Only a conflict, a fork or a deletion waits for these records.
     pub(super) async fn with_conflict_marked(
         self,
         records: impl IntoIterator<Item = Keys>,
     ) -> Self {
         match self.answer.as_ref().map_err(|refusal| refusal.code) {
-            Err(ErrorCode::Conflict | ErrorCode::Forked) => {
+            Err(ErrorCode::Conflict | ErrorCode::Forked | ErrorCode::Deleted) => {
                 Self::new(self.leader, self.marked(records).await.map(Marked::into_inner))
             }
             _ => self,

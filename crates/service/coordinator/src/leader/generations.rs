@@ -4,7 +4,7 @@ use futures::future::try_join_all;
 use shardproof_protocol::Id;
 use shardproof_protocol::api::{ApiError, ErrorCode, Generation, PublishedProof};
 
-use super::{Leader, Result, earlier::searching, unavailable};
+use super::{Leader, Result, deleting::past_of, earlier::searching, unavailable};
 use crate::{
     ledger::{Archived, Begun, Former, Ledger, moved_on, status_of},
     records::{Beginning, JobRecord, Lineage, encode, key},
@@ -103,7 +103,7 @@ impl Leader {
     ) -> Result<PublishedProof> {
         self.in_one_generation(tenant, |_| async {
             let former = self.read(tenant, move |l, t| l.former(t, generation, batch)).await;
-            let job = match former.marked([key::generations(tenant)]).await?.into_inner() {
+            let job = match former.marked(past_of(tenant)).await?.into_inner() {
                 Former::Standing => return self.proof(tenant, batch).await,
                 Former::Here(job) => *job,
                 Former::Archived(record) => {

@@ -32,7 +32,7 @@ pub(super) struct Retiring {
     key_blobs: RwLock<()>,
     /// A registration stores keys before any record names them. So it claims its id and those blobs.
     claims: Mutex<Claims>,
-    has_work: Notify,
+    pub has_work: Notify,
     is_done: Notify,
 }
 

@@ -8,12 +8,13 @@ use shardproof_protocol::api::{
     ApiError, ErrorCode, JobState, NextSpan, SpanRange, SpanSettings, Spanning, spans_of,
 };
 
-pub(super) use self::unlisted::Unlisted;
+pub(super) use self::{past::Found, unlisted::Unlisted};
 use super::jobs::{records_up_to, statement_of};
-use super::{Committed, Leader, Marked, Result, only};
+use super::{Committed, Leader, Marked, Result, only, unavailable};
 use crate::{
     ledger::{Fullness, Ledger},
     records::{KeptRecord, SpanPlan, SpanningRecord, key},
+    storing::copy_proof,
 };
 
 impl Leader {
@@ -43,7 +44,7 @@ impl Leader {
             self.change_then(tenant, note, |l, t, ()| Ok(l.spanning(t))).await
         };
         let records = [key::jobs(&spans_of(tenant), u64::MAX), only(SpanningRecord::key(tenant))];
-        let records = [records, records_up_to(tenant, u64::MAX)].concat();
+        let records = [&records[..], &records_up_to(tenant, u64::MAX)].concat();
         let mut spanning = spanning.marked_by(|_| records).await?.into_inner();
         if any_may_repeat && let NextSpan::Ready { batches, can_grow } = &mut spanning.next {
             (batches.last, *can_grow) = (batches.first, false);
@@ -131,6 +132,8 @@ impl Leader {
         else {
             return self.refuse_given_up(tenant, batch).await;
         };
+        let proof = copy_proof(&self.shop.blobs, proof, &spans_of(tenant), span).await;
+        let proof = proof.map_err(unavailable)?;
         let adopted =
             self.apply_to(tenant, batch, move |l, t| l.adopt_span(t, span, batch, &proof)).await;
         adopted.acknowledged().await.map(Marked::into_inner)

@@ -51,9 +51,13 @@ impl CatchUp {
             records.ledger.tenants.get(name).map(|it| it.lineage.clone()).unwrap_or_default()
         };
         let mut is_behind = !circuits.is_empty();
-        for name in BTreeSet::from_iter(tenants) {
-            let lineage = lineage(name);
-            let end = end_of(archive, &jobs, |batch| lineage.key(name, batch)).await?;
+        // The archive may have no job left of a tenant that has deleted some.
+        let deleted = records.ledger.tenants.iter().filter(|(_, it)| !it.lineage.is_removed());
+        let deleted = BTreeMap::from_iter(deleted.map(|(name, it)| (&**name, it.deleted.before)));
+        let deleters = deleted.iter().filter(|(_, before)| **before > 0).map(|(&name, _)| name);
+        for name in BTreeSet::from_iter(tenants.chain(deleters)) {
+            let (lineage, before) = (lineage(name), deleted.get(name).copied().unwrap_or(0));
+            let end = end_of(archive, &jobs, |batch| lineage.key(name, batch)).await?.max(before);
             let floor = floors.get(name).copied().unwrap_or(0);
             floors.extend((end > floor).then(|| (name.into(), end)));
             for batch in floor..end {
@@ -61,7 +65,7 @@ impl CatchUp {
                 let record = lineage.key(name, batch);
                 let Some(job) = job.filter(|job| job.is_final()) else {
                     is_behind = true;
-                    losses.extend((!jobs.contains(&record)).then_some(record));
+                    losses.extend((batch >= before && !jobs.contains(&record)).then_some(record));
                     continue;
                 };
                 check_same_end(archive, &record, job).await?;

@@ -1,6 +1,6 @@
 //! Who may call the API.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, num::NonZeroU64, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
@@ -18,7 +18,7 @@ const HASHED: &str = "sha256:";
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Tokens {
-    /// They read everything but witnesses and circuits, and change nothing.
+    /// They read everything but witnesses and circuits, and change nothing of a tenant that has a token.
     pub operators: Vec<String>,
     /// They read workers, verdicts, evidence and receipts.
     pub markets: Vec<String>,
@@ -27,9 +27,34 @@ pub struct Tokens {
     pub judges: Vec<String>,
     /// Each sees only its own circuits and jobs.
     pub tenants: BTreeMap<String, Vec<String>>,
+    /// By tenant. They read what it does, and change nothing.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub readers: BTreeMap<String, Vec<String>>,
     /// By tenant. The others are patient.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub reservations: BTreeMap<String, Reservation>,
+    /// By tenant. The others keep all that they do not delete.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub keeping: BTreeMap<String, Keeping>,
+}
+
+/// How much of its past the operator lets one tenant keep.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Keeping {
+    /// Batches and spans are deleted once they have been published for so long.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub days: Option<f64>,
+    /// Further batches are refused until it deletes some.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub most_batches: Option<NonZeroU64>,
+}
+
+impl Keeping {
+    /// Its `days`, if they are a time.
+    pub fn retention(self) -> Option<Duration> {
+        Duration::try_from_secs_f64(self.days? * 86_400.0).ok().filter(|it| it.as_secs() > 0)
+    }
 }
 
 /// What the operator promises one tenant.
@@ -60,6 +85,7 @@ impl Tokens {
         [&mut self.operators, &mut self.markets, &mut self.judges]
             .into_iter()
             .chain(self.tenants.values_mut())
+            .chain(self.readers.values_mut())
     }
 
     /// The same holders, with every token hashed. An error never quotes a token.
@@ -68,6 +94,14 @@ impl Tokens {
             return Err(format!("{name:?} is not 1 to {MAX_NAME_CHARS} of a-z, 0-9, _ and -"));
         }
         self.shares()?;
+        let mut named = self.readers.keys().chain(self.keeping.keys());
+        if let Some(name) = named.find(|&name| !self.tenants.contains_key(name)) {
+            return Err(format!("{name:?} is under [readers] or [keeping], but not [tenants]"));
+        }
+        let is_wrong = |it: &Keeping| it.days.is_some() && it.retention().is_none();
+        if let Some((name, _)) = self.keeping.iter().find(|(_, it)| is_wrong(it)) {
+            return Err(format!("the days of {name} must be above 0. To keep all, leave them out"));
+        }
         let mut seen = std::collections::BTreeSet::new();
         for entry in self.lists().flatten() {
             let is_token =

@@ -1,6 +1,6 @@
 //! Which spans a rewind reaches.
 
-use shardproof_protocol::api::{ApiError, SpanRange, spans_of};
+use shardproof_protocol::api::{ApiError, Deleted, SpanRange, spans_of};
 
 use super::{Archived, Ledger, conflict};
 use crate::records::{JobRecord, Stage};
@@ -32,15 +32,18 @@ impl Ledger {
         let (series, reach) = (spans_of(name), self.tenants[name].spanning.reach());
         let latest = self.tenants.get(&series).and_then(|it| it.jobs.keys().next_back());
         let end = latest.map_or(self.next_batch(&series), |span| span + 1);
-        let mut reached = Reached { span: end, covered: 0, resumed: from };
+        let Deleted { before_batch, before_span } = self.deleted(name);
+        let covered = if before_span > 0 { before_batch } else { 0 };
+        let mut reached = Reached { span: end, covered, resumed: from };
         // No span that is yet to be looked at has a batch from this one on.
         let mut bound = u64::MAX;
-        for span in (0..end).rev() {
+        for span in (before_span..end).rev() {
             if span + 1 == reach.spans {
                 bound = bound.min(reach.batches);
             }
             let Some(job) = self.job_in(&series, span, archived) else {
-                let spans = span.saturating_sub((end - span - 1).min(SPANS_AT_ONCE))..span + 1;
+                let first = span.saturating_sub((end - span - 1).min(SPANS_AT_ONCE));
+                let spans = first.max(before_span)..span + 1;
                 return Ok(Err(self.unread_among(&series, spans, archived)));
             };
             let is_proved = job.map_or(span < self.floor(&series), |it| it.proof().is_some());
@@ -63,6 +66,7 @@ impl Ledger {
                 None => return Err(self.unplaced(name, span, from, bound)),
             }
         }
+        self.check_kept(name, reached.resumed)?;
         let unread = self.unread_among(name, reached.resumed..from, archived);
         if !unread.is_empty() {
             return Ok(Err(unread));

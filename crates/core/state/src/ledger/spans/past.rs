@@ -3,7 +3,7 @@
 use shardproof_protocol::api::spans_of;
 
 use super::{Ledger, Phase, Tenant};
-use crate::records::{SpanPlan, Stage};
+use crate::records::{Reach, SpanPlan, Stage};
 
 /// The next thing that the leader must look up.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -31,12 +31,18 @@ impl Ledger {
         let (reach, batch) = (tenant.spanning.reach(), tenant.first_uncovered());
         if reach.spans < self.next_batch(&spans_of(name)) {
             let plan = self.plan(name).filter(|it| it.span == reach.spans).cloned();
-            let likely = tenant.spanning.next_batch;
-            let least = reach.batches.max(tenant.lineage.first());
+            let likely = tenant.spanning.next_batch.max(tenant.deleted.before);
+            let least = reach.batches.max(tenant.lowest());
             return Some(Unread::Span { span: reach.spans, plan, likely, least });
         }
         let is_alone = batch < tenant.next_batch && self.ready(name, batch).is_none();
         (is_alone && self.phase(name) == Phase::Idle).then_some(Unread::Batch(batch))
+    }
+
+    /// The final spans whose batches are known.
+    pub fn reach(&self, name: &str) -> Reach {
+        let reach = self.tenants.get(name).map(|it| it.spanning.reach()).unwrap_or_default();
+        Reach { spans: reach.spans.min(self.next_batch(&spans_of(name))), ..reach }
     }
 
     /// No span can cover this batch: it is skipped, or the operator has given it up as lost.
@@ -49,12 +55,13 @@ impl Ledger {
 
 impl Tenant {
     /// Where the next span must start.
-    pub(super) fn first_uncovered(&self) -> u64 {
+    pub(in crate::ledger) fn first_uncovered(&self) -> u64 {
         let needs_none = |batch: &u64| {
             let stage = self.jobs.get(batch).map(|job| &job.stage);
             matches!(stage, Some(Stage::Skipped | Stage::Spanned(_)))
         };
-        let mut batches = self.spanning.next_batch.max(self.passed_over)..=u64::MAX;
+        let passed = self.passed_over.max(self.deleted.before);
+        let mut batches = self.spanning.next_batch.max(passed)..=u64::MAX;
         batches.find(|batch| !needs_none(batch)).expect("a tenant's batches end")
     }
 }

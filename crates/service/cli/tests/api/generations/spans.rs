@@ -9,7 +9,7 @@ pub const SHAPE: Shape = Shape { log_gates: 12, log_chunk: 10, ..ARCHIVING };
 
 impl Service {
     /// Sends these statements as the batches from `first` on, and returns the next span once all are ready.
-    async fn offer(&self, first: u64, statements: &[u64]) -> SpanRange {
+    pub(super) async fn offer(&self, first: u64, statements: &[u64]) -> SpanRange {
         for (batch, &statement) in (first..).zip(statements) {
             self.submit(batch, statement).await.unwrap();
         }

@@ -13,10 +13,10 @@ use crate::{
 };
 
 /// What stands under a job's number.
-enum Found {
+pub(in crate::leader) enum Found {
     Job(Box<Job>),
     Missing,
-    /// Its record is lost, and the operator has accepted that.
+    /// Its record is lost, and the operator has accepted that. Or it is deleted.
     GivenUp,
 }
 
@@ -33,7 +33,7 @@ struct Fit {
 
 impl Leader {
     /// Tells the ledger all that the tenant's next span depends on.
-    pub(super) async fn read_past(&self, tenant: &str) -> Result<()> {
+    pub(in crate::leader) async fn read_past(&self, tenant: &str) -> Result<()> {
         loop {
             let unread =
                 |l: &Ledger, t: &str| Ok(l.unread(t).map(|it| (l.lineage(t).current(), it)));
@@ -100,9 +100,10 @@ impl Leader {
         Ok(found.inspect(|it| tracing::warn!("spans pass over {it}, which was given up")).is_some())
     }
 
-    async fn look_up(&self, tenant: &str, batch: u64) -> Result<Found> {
+    pub(in crate::leader) async fn look_up(&self, tenant: &str, batch: u64) -> Result<Found> {
         let job = match self.peek_ledger(tenant, move |l, t| l.job(t, batch)).await {
             Err(error) if error.code == ErrorCode::NotFound => return Ok(Found::Missing),
+            Err(error) if error.code == ErrorCode::Deleted => return Ok(Found::GivenUp),
             job => job?,
         };
         let is_archived = matches!(job, Lookup::Archived(_));

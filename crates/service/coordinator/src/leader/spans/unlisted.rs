@@ -37,10 +37,15 @@ impl Leader {
     /// `None` unless all are known. They are not looked for while the tenant's spans are off.
     pub(super) async fn unlisted(&self, tenant: &str) -> Option<Arc<BTreeMap<Digest, u64>>> {
         let end = |l: &Ledger, t: &str| l.floor(t).min(l.lineage(t).end_of_the_first());
-        let floor = self.peek_ledger(tenant, move |l, t| Ok(l.spans_are_on(t).then(|| end(l, t))));
-        let new = Arc::new(Mutex::new(Reading { end: floor.await.ok()??, ..Reading::default() }));
+        let look = move |l: &Ledger, t: &str| {
+            Ok(l.spans_are_on(t).then(|| (l.swept_before(t), end(l, t))))
+        };
+        let (swept, end) = self.peek_ledger(tenant, look).await.ok()??;
+        let new = Arc::new(Mutex::new(Reading { end, ..Reading::default() }));
         let reading = self.unlisted.0.lock().await.entry(tenant.into()).or_insert(new).clone();
         let mut reading = reading.lock().await;
+        // A sweep lists the statement of each job that it takes.
+        reading.next = reading.next.max(swept);
         let gone = OnceCell::new();
         while reading.next < reading.end {
             let count = if reading.is_stuck { 1 } else { JOBS_AT_ONCE };
