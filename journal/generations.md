@@ -49,5 +49,7 @@ A test of the relay meant to hide a rewind from it by freezing it. That was a wr
 
 ## How deletion fits
 
+This was the plan. [What was built](deletion.md) differs in how proofs are shared.
+
 `Lineage::first` is already a tenant's lowest batch, for lists, pages, backups and restores. Deleting before batch N needs a second bound beside it, in a record that is archived first, as a generation is. Job keys sort by batch and then by generation, so one range holds all generations of the deleted numbers, and `Lineage::withdrawn` lists the withdrawn ones without a listing.
 The record of a statement stays, with `NO_PROOF` in place of its proof. It names its job, so a repeat is still known, and a proof's blob can go only with the job that the record names. A generation whose withdrawn jobs are all deleted, and that owns no batch, can leave the metadata store. That lifts the limit of 4,096.

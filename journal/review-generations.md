@@ -10,10 +10,10 @@ Somebody who wrote none of [generations](generations.md) used them as a sequence
 | [After a restore had lost a rewind,](bugs/later-rewind-hides-a-lost-one.md) a rewind to a higher batch made the relay post withdrawn proofs | fixed |
 | A follower gets one `forked` for two rewinds. If it dropped only what the present generation withdrew, as the manual said, it kept the first rewind's proofs | the manual is corrected |
 | A post waits, its relay stops, the tenant rewinds, and the relay starts again. It does not outbid the post, which was mined ten seconds later. It then said so, and posted nothing | [fixed](bugs/restarted-relay-leaves-a-withdrawn-post.md) |
-| `rewind --generation 4294967295` is taken, and the tenant can never start or rewind again | left |
-| `restore` prints "1204335 batches are archived" for a tenant that has four | left |
-| A witness that is arriving during a rewind gets `unavailable`, which blames other uploads. Its next try gets `forked` | left |
-| `proof --generation G` does not say that the proof is withdrawn | left |
+| `rewind --generation 4294967295` is taken, and the tenant can never start or rewind again | fixed |
+| `restore` prints "1204335 batches are archived" for a tenant that has four | fixed |
+| A witness that is arriving during a rewind gets `unavailable`, which blames other uploads. Its next try gets `forked` | the message names the rewind |
+| `proof --generation G` does not say that the proof is withdrawn | fixed |
 
 ## What held
 

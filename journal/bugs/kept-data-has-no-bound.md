@@ -1,6 +1,6 @@
 # Archived proofs and evidence can fill the bucket
 
-**Found by** an independent reading of the limits. It is fixed for skips and repeated statements, and open for new proofs and evidence.
+**Found by** an independent reading of the limits. It is fixed for skips and repeated statements, and open for evidence. New proofs can now be [deleted and bounded](../deletion.md).
 
 **How it shows.** These are single runs on one coordinator with embedded stores, on a busy machine. Its memory stayed under 200 MiB, and honest jobs went on.
 
@@ -37,4 +37,4 @@ We built three bounds and kept none. Each ran on real processes, with a quota of
 
 The operator can revoke the tenant's token, or use `--market`.
 
-**Tests.** `a_tenant_that_repeats_one_statement_cannot_fill_the_bucket` in `cli/tests/api/exhaustion.rs`. The two after it are expected to fail.
+**Tests.** `a_tenant_that_repeats_one_statement_cannot_fill_the_bucket` in `cli/tests/api/exhaustion.rs`. The one after it is expected to fail.
