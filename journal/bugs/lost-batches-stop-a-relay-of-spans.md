@@ -25,7 +25,13 @@ Tighter bounds might cure those four, but not the flaw behind the second. A root
 
 **Left to try.** The service could make spans of one batch for a while after such a restore, and the relay could take several for one lost span. That helps only the first case. The third needs the feed of spans to show the loss, which changes the API.
 
-**Tests.** Three in `relay/stalls/lost_spans.rs` are expected to fail. `a_lost_span_is_replaced_by_one_that_has_just_its_batches` shows the remedy that works.
+**The remedy is a rewind.** The tenant rewinds to the first lost batch, and sends them all again under their own numbers. Nothing is then a repeat or out of order, so the relay needs no new rule. The batches that survived take their old proofs.
+A rewind could not pass a span that was given up, since nothing says which batches that had. It now looks at the span before: if that ends just before the rewind, the lost ones lie wholly after it.
+
+A study proposed that a submission declare `repeats: N`, and that the relay fill a loss by number. That too needs the tenant to act differently. It would add a field to every way of submitting, to jobs and to the feed, and a second way past a loss to the relay. So we did not build it.
+A tenant that sends lost batches under new numbers still stops its relay, and can then rewind.
+
+**Tests.** `a_rewind_to_the_first_lost_batch_…` and the two after it show that remedy. Three in `relay/stalls/lost_spans.rs` are expected to fail. `a_lost_span_is_replaced_by_one_that_has_just_its_batches` shows the remedy that works.
 
 ## A shortened start whose numbers differ
 

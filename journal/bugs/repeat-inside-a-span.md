@@ -13,8 +13,7 @@ At first a backup left those records out. `backup` and `restore` now make them f
 
 **Cost.** One more field in format 9, and two more small blobs for each spanned batch. A tenant whose batches all have one statement gets spans of one batch under `--only` too.
 
-**What is left.** A tenant that names a span's batches itself may still include a repeat, and so does dd873cc's `span`. `or_if_the_caller_does_not_heed_where_the_next_span_should_end` is expected to fail.
-The service can only take such a range or refuse it, and that `span` would ask for a refused one for ever. So a refusal would stop the spans of every such tenant, even one with a registry, which a repeat does not harm. We did not build it.
+**A caller's own range.** At first a tenant that named a span's batches itself could include a repeat, since dd873cc's `span` would have asked for a refused range for ever. That version need no longer run, so such a range is now a `conflict`. `or_if_the_caller_does_not_heed_where_the_next_span_should_end` shows it.
 
 **Test.** `a_batch_that_repeats_a_statement_is_a_span_by_itself`.
 
@@ -79,3 +78,4 @@ If the job is given up and its span is lost too, nothing is left to compare with
 If the job survives, the leader would have to read the whole archive to learn that a record is missing. `restore --from` does read it, and makes the record again.
 
 `a_repeat_is_a_span_by_itself_though_the_archive_has_lost_its_statement_for_good` is expected to fail.
+The remedy is to rewind to the repeat, and go on without it.

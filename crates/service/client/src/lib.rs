@@ -34,6 +34,7 @@ mod source;
 mod spans;
 mod submit;
 mod transport;
+mod usage;
 mod way;
 
 use async_recursion::async_recursion as boxed;

@@ -47,7 +47,7 @@ pub use self::{
     revocations::{Revoked, is_revoked},
     spans::Unread,
     submission::{FinishedUpload, Prior, Terms, UploadInfo, moved_on},
-    views::status_of,
+    views::{Backlog, status_of},
 };
 use self::{circuits::Known, litter::Litter, submission::OpenUpload, tenant::Tenant};
 use crate::{

@@ -146,7 +146,7 @@ impl Ledger {
         for batch in first..=last {
             parts.push(self.next_part(name, batch, &parts)?);
         }
-        self.check_replaced(name, first, &parts).and(Ok(parts))
+        self.check_postable(name, first, &parts).and(Ok(parts))
     }
 
     /// Records the plan of a span of several batches. Its upload is opened afterwards.

@@ -1,11 +1,13 @@
 //! What tenants and operators are shown.
 
-use shardproof_protocol::api::{ApiError, ErrorCode, JobState, JobStatus, Overview, Waiting};
+use shardproof_protocol::api::{
+    ApiError, ErrorCode, JobState, JobStatus, Overview, Waiting, spans_of,
+};
 
-use super::{Ledger, tenant::conflict};
+use super::{Ledger, spans::is_spans, tenant::conflict};
 use crate::{
     records::{JobRecord, Lookup, Stage, Statement, StatementRecord, Stored},
-    time::MILLISECOND,
+    time::{MILLISECOND, Time},
 };
 
 /// A job as its record alone shows it. `next_batch` is the tenant's first unpublished one.
@@ -42,6 +44,31 @@ pub fn status_of(tenant: &str, batch: u64, job: &JobRecord, next_batch: u64) -> 
         deadline: job.deadline / MILLISECOND,
         expected_at: None,
         finished_at: job.finished_at.map(|at| at / MILLISECOND),
+    }
+}
+
+/// How one tenant's batches stand.
+#[derive(Clone, Copy, Default)]
+pub struct Backlog {
+    /// The first that is neither published nor skipped.
+    pub next_batch: u64,
+    /// How many later ones are queued, proving, held and failed.
+    pub jobs: [u64; 4],
+    /// The age of its oldest live batch or span, but for those that wait for a span.
+    pub oldest_job: Time,
+    /// That of the oldest batch which waits for a span, with a proof of its own or without.
+    pub span_wait: Time,
+}
+
+impl Backlog {
+    /// With another's jobs.
+    pub fn and(self, other: Self) -> Self {
+        Self {
+            jobs: std::array::from_fn(|at| self.jobs[at] + other.jobs[at]),
+            oldest_job: self.oldest_job.max(other.oldest_job),
+            span_wait: self.span_wait.max(other.span_wait),
+            ..self
+        }
     }
 }
 
@@ -143,26 +170,52 @@ impl Ledger {
         own.filter_map(record).collect()
     }
 
+    /// Of one series of jobs.
+    fn backlog(&self, name: &str) -> Backlog {
+        let Some(tenant) = self.tenants.get(name) else { return Backlog::default() };
+        let age = |since: Time| self.now.saturating_sub(since);
+        let span_wait = tenant.kept.values().map(|it| age(it.acknowledged_at)).max().unwrap_or(0);
+        let mut own = Backlog { next_batch: tenant.next_batch, span_wait, ..Backlog::default() };
+        for (batch, job) in tenant.unpublished() {
+            own.jobs[match &job.stage {
+                Stage::Live { run } => usize::from(self.admitted.contains(run)),
+                Stage::Proved(_) => 2,
+                Stage::Failed(_) => 3,
+                Stage::Skipped | Stage::Spanned(_) => continue,
+            }] += 1;
+            // A batch waits for its span as long as its tenant likes.
+            let oldest = match self.waits_for_span(name, batch, job) {
+                true => &mut own.span_wait,
+                false => &mut own.oldest_job,
+            };
+            *oldest = job.run().map_or(0, |_| age(job.acknowledged_at)).max(*oldest);
+        }
+        own
+    }
+
+    /// That of each tenant with its spans, by name.
+    pub fn backlogs(&self) -> Vec<(String, Backlog)> {
+        let present =
+            self.tenants.iter().filter(|(name, it)| !is_spans(name) && !it.lineage.is_removed());
+        let with_spans = |name| self.backlog(name).and(self.backlog(&spans_of(name)));
+        present.map(|(name, _)| (name.clone(), with_spans(name))).collect()
+    }
+
     /// Its part of the counts that an operator is shown.
     pub fn overview(&self) -> Overview {
-        let mut overview = Overview { now: self.now / MILLISECOND, ..self.counts.clone() };
-        for (_, job) in self.tenants.values().flat_map(|tenant| tenant.unpublished()) {
-            match &job.stage {
-                Stage::Live { run } if self.admitted.contains(run) => overview.jobs_proving += 1,
-                Stage::Live { .. } => overview.jobs_queued += 1,
-                Stage::Proved(_) => overview.jobs_held += 1,
-                Stage::Failed(_) => overview.jobs_blocking += 1,
-                Stage::Skipped | Stage::Spanned(_) => {}
-            }
+        let all = self.tenants.keys().map(|name| self.backlog(name));
+        let Backlog { jobs, oldest_job, .. } = all.fold(Backlog::default(), Backlog::and);
+        let [jobs_queued, jobs_proving, jobs_held, jobs_blocking] = jobs;
+        let live = self.tenants.values().flat_map(|tenant| tenant.live());
+        Overview {
+            now: self.now / MILLISECOND,
+            jobs_queued,
+            jobs_proving,
+            jobs_held,
+            jobs_blocking,
+            oldest_job_ms: oldest_job / MILLISECOND,
+            next_deadline: live.map(|(.., job)| job.deadline / MILLISECOND).min(),
+            ..self.counts.clone()
         }
-        let live = || self.tenants.values().flat_map(|tenant| tenant.live()).map(|(.., job)| job);
-        // A batch waits for its span as long as its tenant likes.
-        let pressing = self.tenants.iter().flat_map(|(name, tenant)| {
-            tenant.live().filter(|&(_, batch, job)| !self.waits_for_span(name, batch, job))
-        });
-        let oldest = pressing.map(|(.., job)| self.now.saturating_sub(job.acknowledged_at)).max();
-        overview.oldest_job_ms = oldest.unwrap_or(0) / MILLISECOND;
-        overview.next_deadline = live().map(|job| job.deadline / MILLISECOND).min();
-        overview
     }
 }

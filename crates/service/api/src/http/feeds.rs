@@ -341,7 +341,7 @@ fn feed<T, F: Future<Output = Result<Vec<T>, ApiError>>>(
 }
 
 /// If the call named a cell, that is the last column.
-fn rows(named: InCell, rows: impl IntoIterator<Item = impl Serialize>) -> Vec<u8> {
+pub(super) fn rows(named: InCell, rows: impl IntoIterator<Item = impl Serialize>) -> Vec<u8> {
     let mut writer = csv::WriterBuilder::new().has_headers(false).from_writer(Vec::new());
     rows.into_iter()
         .for_each(|row| writer.serialize((row, named.cell.as_slice())).expect("a row is flat"));

@@ -123,7 +123,7 @@ async fn get_overview(
 }
 
 /// What each other cell answers, unless the call has `named` one.
-async fn of_other_cells<T: DeserializeOwned>(
+pub(super) async fn of_other_cells<T: DeserializeOwned>(
     api: &Api,
     named: Option<u32>,
     path: &str,

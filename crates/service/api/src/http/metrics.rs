@@ -1,7 +1,7 @@
 //! The leader's counts in Prometheus's text format. `deploy/alerts.yml` has the rules on them.
 //!
-//! No label names a tenant or a worker, so the number of series is the same for any fleet. With several
-//! cells, each series has the label `cell`.
+//! No label names a worker, and only so many name tenants, so the number of series has a bound. With
+//! several cells, each series has the label `cell`.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -12,7 +12,7 @@ use prometheus::{
     Counter, CounterVec, Gauge, GaugeVec, Histogram, IntCounterVec, Opts, Result, TextEncoder,
     core::Collector,
 };
-use shardproof_coordinator::{CoreTime, Node};
+use shardproof_coordinator::{CoreTime, Node, ledger::Backlog};
 use shardproof_protocol::api::{Capacity, Latency, Overview, WorkerState, WorkerStatus};
 use shardproof_store::Blobs;
 use tokio::time::timeout;
@@ -21,6 +21,12 @@ use super::{Api, auth::Operator};
 
 /// A cell whose stores hang must not hide the others. Prometheus gives a scrape ten seconds.
 const PATIENCE: Duration = Duration::from_secs(8);
+
+/// So many tenants of a cell have series of their own, the first by name. The others share one.
+const NAMED_TENANTS: usize = 256;
+/// No tenant has this name.
+const OTHERS: &str = "(others)";
+const JOB_STATES: [&str; 4] = ["queued", "proving", "held", "failed"];
 
 type Families = Result<Vec<MetricFamily>>;
 
@@ -69,13 +75,15 @@ async fn cell(node: &Node) -> Families {
             leader.overview(),
             leader.known_workers(),
             leader.capacity(),
-            leader.core_time()
+            leader.core_time(),
+            leader.peek(|driver| driver.core.ledger(|ledger| ledger.backlogs()))
         )
     };
     let seen = timeout(PATIENCE, seen).await.ok().and_then(|seen| seen.ok());
     let mut page = bucket(node.blobs())?;
     page.extend(single("leader", "Whether this coordinator leads.", seen.is_some().into())?);
-    if let Some((all, workers, capacity, time)) = seen {
+    if let Some((all, workers, capacity, time, backlogs)) = seen {
+        page.extend(tenants(backlogs)?);
         for (name, help, value) in singles(&all, &workers, &capacity) {
             page.extend(single(name, help, value)?);
         }
@@ -146,9 +154,35 @@ fn bucket(blobs: &Blobs) -> Families {
         requests.with_label_values(&[verb, &folder]).inc_by(usage.requests);
         bytes.with_label_values(&[&folder]).inc_by(usage.bytes);
     }
-    // The encoder refuses a family with no series.
-    let families = [requests.collect(), bytes.collect()].concat().into_iter();
-    Ok(families.filter(|family| !family.get_metric().is_empty()).collect())
+    Ok(with_series(&[&requests, &bytes]))
+}
+
+/// The encoder refuses a family that has none.
+fn with_series(all: &[&dyn Collector]) -> Vec<MetricFamily> {
+    all.iter().flat_map(|it| it.collect()).filter(|it| !it.get_metric().is_empty()).collect()
+}
+
+fn tenants(mut all: Vec<(String, Backlog)>) -> Families {
+    let gauge = |name, help| GaugeVec::new(named(name, help), &["tenant"]);
+    let next =
+        gauge("tenant_next_batch", "Its first batch that is neither published nor skipped.")?;
+    let age =
+        gauge("tenant_oldest_job_age_seconds", "Since its oldest live job was acknowledged.")?;
+    let help = "Since the oldest batch that waits for a span was acknowledged.";
+    let span_wait = gauge("span_wait_seconds", help)?;
+    let help = "Its batches and spans that are neither published nor skipped.";
+    let jobs = GaugeVec::new(named("tenant_jobs", help), &["tenant", "state"])?;
+    let others = all.split_off(all.len().min(NAMED_TENANTS)).into_iter().map(|(_, it)| it);
+    all.iter().for_each(|(name, it)| next.with_label_values(&[name]).set(it.next_batch as f64));
+    all.extend(others.reduce(Backlog::and).map(|sum| (OTHERS.into(), sum)));
+    for (name, backlog) in &all {
+        age.with_label_values(&[name]).set(backlog.oldest_job as f64 / 1e6);
+        span_wait.with_label_values(&[name]).set(backlog.span_wait as f64 / 1e6);
+        for (state, count) in JOB_STATES.into_iter().zip(backlog.jobs) {
+            jobs.with_label_values(&[name, state]).set(count as f64);
+        }
+    }
+    Ok(with_series(&[&next, &age, &span_wait, &jobs]))
 }
 
 fn core(time: &CoreTime) -> Families {
@@ -162,7 +196,7 @@ fn core(time: &CoreTime) -> Families {
 
 fn jobs(all: &Overview) -> Families {
     let counts = [all.jobs_queued, all.jobs_proving, all.jobs_held, all.jobs_blocking];
-    let states = ["queued", "proving", "held", "failed"].into_iter().zip(counts);
+    let states = JOB_STATES.into_iter().zip(counts);
     by_state("jobs", "Jobs that are neither published nor skipped.", &Vec::from_iter(states))
 }
 
@@ -212,4 +246,16 @@ fn by_state(name: &str, help: &str, counts: &[(&str, u64)]) -> Families {
     let gauges = GaugeVec::new(named(name, help), &["state"])?;
     counts.iter().for_each(|&(state, count)| gauges.with_label_values(&[state]).set(count as f64));
     Ok(gauges.collect())
+}
+
+#[cfg(test)]
+#[test]
+fn tenants_beyond_the_bound_share_their_series() {
+    let backlog =
+        |at: u64| Backlog { jobs: [1, 0, 0, 0], span_wait: at * 1_000_000, ..<_>::default() };
+    let all = Vec::from_iter((0..1000).map(|at| (format!("t{at:03}"), backlog(at))));
+    let page = page(vec![tenants(all)], None).unwrap();
+    assert_eq!(page.lines().filter(|it| !it.starts_with('#')).count(), 7 * NAMED_TENANTS + 6);
+    assert!(page.contains(r#"span_wait_seconds{tenant="(others)"} 999"#));
+    assert!(page.contains(r#"tenant_jobs{state="queued",tenant="(others)"} 744"#));
 }

@@ -30,6 +30,7 @@ mod routing;
 mod seen;
 mod spans;
 mod uploads;
+mod usage;
 mod version;
 
 use std::{net::SocketAddr, path::Path, path::PathBuf, sync::Arc, sync::Weak};
@@ -158,6 +159,7 @@ async fn keep_up(Api { node, intake, holders, forwarder, .. }: Api) {
         never = intake.watch_disk() => match never {},
         never = forwarder.watch() => match never {},
         never = pass_on_terms(&node, &holders) => never,
+        never = follow_usage(&node) => never,
     }
 }
 
@@ -174,6 +176,16 @@ async fn pass_on_terms(node: &Node, holders: &Holders) -> ! {
     }
 }
 
+async fn follow_usage(node: &Node) -> ! {
+    loop {
+        let leader = node.elected().await;
+        tokio::select! {
+            never = leader.follow_usage() => never,
+            () = node.deposed(&leader) => {}
+        }
+    }
+}
+
 fn router(api: Api) -> Router {
     let routes = [circuits::routes, uploads::routes, batches::routes, events::routes]
         .into_iter()
@@ -182,6 +194,7 @@ fn router(api: Api) -> Router {
             spans::routes,
             generations::routes,
             deletions::routes,
+            usage::routes,
             seen::routes,
             fleet::routes,
             feeds::routes,

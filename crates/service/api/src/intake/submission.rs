@@ -149,9 +149,9 @@ impl Intake {
     }
 }
 
-/// For a call that names no upload. Its own gave way to others for the batch, so it should be repeated.
+/// For a call that names no upload. Its own was ended, and the next try is told if that is for good.
 pub(super) fn pushed_out(error: ApiError) -> ApiError {
-    let message = "other uploads for the batch took the place of this call's; call again";
+    let message = "a rewind or other uploads for the batch ended this call's upload; call again";
     match error.code {
         ErrorCode::NotFound => ApiError::new(ErrorCode::Unavailable, message).retry_after(200),
         _ => error,

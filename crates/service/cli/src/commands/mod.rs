@@ -43,6 +43,7 @@ mod ticket;
 mod token;
 mod up;
 mod uploads;
+mod usage;
 mod verdicts;
 mod verify;
 pub mod worker;
@@ -93,6 +94,7 @@ pub enum Command {
     Generations(generations::Args),
     #[command(flatten)]
     Deletion(deletion::Args),
+    Usage(usage::Args),
     Workers(workers::Args),
     Capacity(capacity::Args),
     Autoscale(autoscale::Args),
@@ -166,6 +168,7 @@ impl Command {
             Self::Steer(args) => steer::run(args, output),
             Self::Generations(args) => generations::run(args, output),
             Self::Deletion(args) => deletion::run(args, output),
+            Self::Usage(args) => usage::run(args, output),
             Self::Workers(args) => workers::run(args, output),
             Self::Capacity(args) => capacity::run(args, output),
             Self::Autoscale(args) => autoscale::run(args, output),

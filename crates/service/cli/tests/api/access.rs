@@ -27,6 +27,7 @@ async fn each_operation_admits_only_its_roles() {
                 Some(
                     "batches" | "proofs" | "events" | "generation" | "generations" | "deleted",
                 ) if method == "GET" => "alice operator",
+                Some("usage") => "alice operator",
                 Some(_) => "alice",
             };
         let whose = if operation.takes("tenant") { "?tenant=alice" } else { "" };

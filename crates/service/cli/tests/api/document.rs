@@ -142,6 +142,8 @@ async fn every_operation_succeeds_as_documented() {
     let drain = json!({ "workers": [format!("0x{:040}", 0)], "seconds": 1 }).to_string();
     service.call("market", "POST /v1/drains", drain).await.ok();
     check_feeds(&service).await;
+    service.get("operator", "/v1/usage?from=2020-02-29").await.ok();
+    assert_eq!(service.get("alice", "/v1/usage.csv").await.text().lines().count(), 2);
 
     let sum = service.register_sum("alice").await;
     for part in ["calculator", "calculator/wasm"] {

@@ -136,14 +136,6 @@ async fn a_tenant_that_repeats_one_statement_cannot_fill_the_bucket() {
 
 #[tokio::test]
 #[should_panic(expected = "known issue")]
-async fn nor_can_one_that_has_new_statements_proved() {
-    let service = Service::start(Shape { flags: "--storage-quota-mib 1", ..SMALL }).await;
-    let fills = outgrows_the_quota(&service, "blobs/archive", 0..3000).await.unwrap();
-    assert!(!fills, "known issue: its archive has no bound");
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue")]
 async fn nor_can_strangers_who_sign_junk_under_open_admission() {
     let service =
         Service::start(Shape { flags: "--storage-quota-mib 1", log_chunk: 9, ..SMALL }).await;

@@ -63,5 +63,6 @@ mod tags;
 mod twins;
 mod upgrade;
 mod uploads;
+mod usage;
 mod versions;
 mod wrong_stores;

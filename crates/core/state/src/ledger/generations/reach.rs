@@ -21,6 +21,17 @@ pub struct Reached {
 /// The keys of archived jobs that are needed first.
 type Needs = Vec<String>;
 
+/// The span has no batch below `start`, and none from `bound` on.
+fn unplaced(span: u64, from: u64, bound: u64, start: u64) -> ApiError {
+    let later =
+        if bound < u64::MAX { format!("batch {bound} or later, or to ") } else { "".into() };
+    let why = format!(
+        "may be in span {span}, whose batches are not on record, since an earlier version proved \
+         it or a restore gave it up. Rewind to {later}batch {start}"
+    );
+    conflict(from, &why)
+}
+
 impl Ledger {
     /// Goes back from the latest span, to one that ends before batch `from`.
     pub(super) fn reached(
@@ -37,6 +48,8 @@ impl Ledger {
         let mut reached = Reached { span: end, covered, resumed: from };
         // No span that is yet to be looked at has a batch from this one on.
         let mut bound = u64::MAX;
+        // The earliest of the spans just passed that a restore has given up. An earlier one may place it.
+        let mut lost = None;
         for span in (before_span..end).rev() {
             if span + 1 == reach.spans {
                 bound = bound.min(reach.batches);
@@ -51,7 +64,7 @@ impl Ledger {
                 _ if job.is_some_and(|it| matches!(it.stage, Stage::Skipped)) => {}
                 Some(SpanRange { first, last }) if last >= from => {
                     (reached.span, reached.resumed) = (span, reached.resumed.min(first));
-                    bound = bound.min(first);
+                    (bound, lost) = (bound.min(first), None);
                 }
                 Some(SpanRange { last, .. }) if is_proved => {
                     reached.covered = last + 1;
@@ -63,8 +76,16 @@ impl Ledger {
                     reached.covered = bound;
                     break;
                 }
-                None => return Err(self.unplaced(name, span, from, bound)),
+                None if job.is_none() => lost = Some(span),
+                None => return Err(unplaced(span, from, bound, self.lowest(name))),
             }
+        }
+        if let Some(span) = lost {
+            let start = reached.covered.max(self.lowest(name));
+            if start < from {
+                return Err(unplaced(span, from, bound, start));
+            }
+            reached.span = span;
         }
         self.check_kept(name, reached.resumed)?;
         let unread = self.unread_among(name, reached.resumed..from, archived);
@@ -88,17 +109,6 @@ impl Ledger {
     /// A span's record has its batches from format 10 on, and the plan has those of the latest.
     fn range_of(&self, name: &str, span: u64, job: &JobRecord) -> Option<SpanRange> {
         job.batches().or_else(|| self.planned_range(&spans_of(name), span, job))
-    }
-
-    fn unplaced(&self, name: &str, span: u64, from: u64, bound: u64) -> ApiError {
-        let later =
-            if bound < u64::MAX { format!("batch {bound} or later, or to ") } else { "".into() };
-        let why = format!(
-            "may be in span {span}, whose batches are not on record, since an earlier version \
-             proved it or a restore gave it up. Rewind to {later}batch {}, the tenant's first",
-            self.lineage(name).first()
-        );
-        conflict(from, &why)
     }
 
     /// `None` if it is archived, and has not been read.

@@ -108,21 +108,27 @@ impl Ledger {
         }
     }
 
-    /// A call names only numbers, so a batch may have been replaced since its caller was shown them.
-    /// Such a span must still be one that a relay can post.
-    pub(super) fn check_replaced(
+    /// No rollup can take a span with a repeat inside. And a call names only numbers, so a batch may have
+    /// been replaced since its caller was shown them. Such a span must still fit a transaction.
+    pub(super) fn check_postable(
         &self,
         name: &str,
         first: u64,
         parts: &[KeptRecord],
     ) -> Result<(), ApiError> {
         let tenant = &self.tenants[name];
-        let mut jobs = tenant.jobs.range(first..first + parts.len() as u64);
-        if parts.len() < 2 || jobs.all(|(_, job)| job.runs <= 1) {
+        if parts.len() < 2 {
             return Ok(());
         }
-        let has_repeat = (first..).zip(parts).any(|(at, it)| tenant.is_repeat(at, it.statement));
-        if has_repeat || witnesses_of(parts) > self.span_room(name, &parts[0])?.postable {
+        let repeat = (first..).zip(parts).find(|(at, it)| tenant.is_repeat(*at, it.statement));
+        if let Some((batch, _)) = repeat {
+            let why = format!("batch {batch} repeats a statement, so it must be a span by itself");
+            return Err(out_of_date(why));
+        }
+        let mut jobs = tenant.jobs.range(first..first + parts.len() as u64);
+        if jobs.any(|(_, job)| job.runs > 1)
+            && witnesses_of(parts) > self.span_room(name, &parts[0])?.postable
+        {
             return Err(out_of_date("a batch was sent again, and the span must now end earlier"));
         }
         Ok(())

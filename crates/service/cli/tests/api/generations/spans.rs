@@ -95,3 +95,19 @@ async fn with_only_spans_a_rewind_into_one_is_refused_and_names_its_first_batch(
     service.await_place("alice", 4, 1).await;
     assert_eq!(service.offer(6, &[6, 2]).await, SpanRange { first: 6, last: 6 });
 }
+
+#[tokio::test]
+async fn a_metric_shows_the_batches_that_wait_for_a_span_which_nobody_asks_for() {
+    for mode in [SpanMode::Both, SpanMode::Only] {
+        let service = Service::spanning(SHAPE, mode).await;
+        let wait = async || -> f64 {
+            let page = service.get("operator", "/metrics").await.text();
+            let series = r#"shardproof_span_wait_seconds{tenant="alice"} "#;
+            page.lines().find_map(|it| it.strip_prefix(series)).unwrap().parse().unwrap()
+        };
+        service.offer(0, &[0, 1]).await;
+        eventually("it has waited", async || wait().await > 0.2).await;
+        service.join(0, &[0, 1]).await;
+        assert_eq!(wait().await, 0.0);
+    }
+}

@@ -167,15 +167,12 @@ async fn even_if_it_replaces_a_batch_while_the_call_for_the_span_is_on_its_way()
     submit(1).await.unwrap();
 }
 
-/// dd873cc's `span` chooses its own ranges.
 #[tokio::test]
-#[should_panic(expected = "known issue")]
 async fn or_if_the_caller_does_not_heed_where_the_next_span_should_end() {
     let service = Service::spanning(Shape { workers: 0, ..SHAPE }, SpanMode::Only).await;
     service.submit_each([0]).await;
     service.submit(1, 0).await.unwrap();
     let span = service.alice.submit_span(0, SpanRange { first: 0, last: 1 }).await;
-    assert!(span.is_err(), "known issue: the span has the repeat");
     assert_eq!(code(span), ErrorCode::Conflict);
 }
 

@@ -21,4 +21,8 @@ async fn a_span_is_proved_and_paid_for_in_its_tenants_cell() {
     assert_eq!(status, 200, "{proof}");
     let receipts = service.operator.in_cell(1).receipts(2).await.unwrap();
     assert_eq!(receipts[0].receipt.receipt.tenant, "south.spans");
+    let usage = service.operator.usage(&<_>::default()).await.unwrap();
+    let counts = usage.iter().map(|it| (&*it.tenant, it.batches, it.spans));
+    assert!(counts.eq([("north", 2, 1), ("south", 2, 1)]), "{usage:?}");
+    assert_eq!(service.tenants[1].client.usage(&<_>::default()).await.unwrap(), usage[1..]);
 }

@@ -99,15 +99,50 @@ async fn a_repeat_of_a_lost_spans_batch_is_passed_over() {
     goes_on(&rig, &[0, 2, 3, 4, 6]).await;
 }
 
-#[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn a_batch_that_was_lost_before_its_span_is_replaced() {
+/// Batches 1 to 3 had no span yet.
+async fn without_batch_1() -> Rig {
     let rig = backed_up().await;
     for batch in 1..4 {
         rig.submit(batch, &[batch]).await;
         await_archived(&rig, "tollgate", batch - 1).await;
     }
     lose_the_bucket(&rig, "tollgate", 1).await;
+    rig
+}
+
+#[tokio::test]
+async fn a_rewind_to_the_first_lost_batch_lets_them_share_their_spans_with_new_ones() {
+    let rig = without_span_1(1).await;
+    let refusal = rig.client.rewind(2).await.unwrap_err();
+    assert!(refusal.to_string().ends_with("or to batch 1"), "{refusal}");
+    assert_eq!(rig.client.rewind(1).await.unwrap().withdrawn.unwrap().from_span, 1);
+    span(&rig, 1, &[1]).await;
+    span(&rig, 2, &[2, 3, 4, 5]).await;
+    goes_on(&rig, &[0, 1, 5]).await;
+}
+
+#[tokio::test]
+async fn so_it_does_if_the_rollup_has_the_lost_span() {
+    let rig = without_span_1(4).await;
+    rig.client.rewind(1).await.unwrap();
+    span(&rig, 1, &[1, 2, 3, 4]).await;
+    span(&rig, 5, &[5, 6]).await;
+    goes_on(&rig, &[0, 2, 3, 4, 6]).await;
+}
+
+#[tokio::test]
+async fn or_if_they_were_lost_before_their_span() {
+    let rig = without_batch_1().await;
+    crate::noir::run(&rig, 0, "span --size 1 --until 4").await;
+    rig.client.rewind(1).await.unwrap();
+    span(&rig, 1, &[1, 2, 3]).await;
+    goes_on(&rig, &[0, 3]).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn a_batch_that_was_lost_before_its_span_is_replaced() {
+    let rig = without_batch_1().await;
     crate::noir::run(&rig, 0, "span --size 1 --until 4").await;
     span(&rig, 4, &[1]).await;
     span(&rig, 5, &[2]).await;

@@ -398,7 +398,8 @@ impl World {
     /// Only a withdrawn job can have had the statement under another key.
     fn prior(&self, tenant: &str, of: &[Version]) -> Prior {
         let (lineage, statement) = (self.ledger.lineage(tenant), statement(of));
-        let withdrawn = lineage.withdrawn().filter_map(|place| self.record(&place.key(tenant)));
+        let withdrawn =
+            lineage.finals(0, 0..u64::MAX).filter_map(|place| self.record(&place.key(tenant)));
         let own = withdrawn.filter(|job| job.states(statement));
         let searched = Vec::from_iter(own.filter_map(|job| job.proof().cloned()));
         let (floor, is_withdrawn) = (self.ledger.floor(tenant), !searched.is_empty());
