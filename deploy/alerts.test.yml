@@ -17,6 +17,12 @@ tests:
       - { series: 'shardproof_jobs{state="proving"}', values: "2x60" }
       - { series: 'shardproof_jobs{state="held"}', values: "0x25 1x9 0x24" }
       - { series: shardproof_next_deadline_seconds, values: "80x60" }
+      - { series: 'up{job="shardproof-relay"}', values: "1x20 0 0 1x37" }
+      - { series: shardproof_relay_healthy, values: "1x29 0 0 1x28" }
+      - { series: shardproof_relay_lag_seconds, values: "20x60" }
+      - { series: shardproof_relay_balance_ether, values: "1x60" }
+      - { series: shardproof_relay_post_cost_ether, values: "0.01x60" }
+      - { series: 'shardproof_relay_node_up{node="1"}', values: "1x9 0x9 1x40" }
       - { series: shardproof_oldest_job_age_seconds, values: "10x60" }
       - { series: shardproof_core_busy_seconds_total, values: "0+20x60" }
       - { series: 'shardproof_job_duration_seconds_bucket{le="60"}', values: "0+10x60" }
@@ -114,3 +120,23 @@ tests:
           - { labels: '{alertname="ShardproofRecordMended"}', value: 1 }
           - { labels: '{alertname="ShardproofCertificateExpiring"}', value: 1 }
           - { labels: '{alertname="ShardproofRecordUnreadable"}', value: 1 }
+
+  - name: the service is well, and nothing settles
+    interval: 1m
+    input_series:
+      - *leading
+      - { series: 'up{job="shardproof-relay",instance="dead"}', values: "0x30" }
+      - { series: shardproof_relay_healthy, values: "0 0 1 0 0 0 1 0 0 0 1 0 0 0 1 0 0 0 1 0 0" }
+      - { series: shardproof_relay_lag_seconds, values: "1000+60x30" }
+      - { series: shardproof_relay_balance_ether, values: "0.4x30" }
+      - { series: shardproof_relay_post_cost_ether, values: "0.01x9 0.001x20" }
+      - { series: 'shardproof_relay_node_up{node="2"}', values: "0x30" }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 20m
+        exp_samples:
+          - { labels: '{alertname="ShardproofRelayDown",instance="dead"}', value: 1 }
+          - { labels: '{alertname="ShardproofRelayStuck"}', value: 1 }
+          - { labels: '{alertname="ShardproofSettlementBehind"}', value: 1 }
+          - { labels: '{alertname="ShardproofRelayFundsLow"}', value: 1 }
+          - { labels: '{alertname="ShardproofRelayNodeDown"}', value: 1 }

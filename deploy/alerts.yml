@@ -51,7 +51,7 @@ groups:
         expr: max by (cell) (rate(shardproof_core_busy_seconds_total[5m])) > 0.8
         for: 10m
         labels: { severity: ticket }
-        annotations: { summary: "The leader's deciding thread is nearly always busy." }
+        annotations: { summary: "The leader's deciding thread is nearly always busy. Add a cell (docs/cells.md)." }
       - alert: ShardproofRecordMended
         expr: max by (cell) (shardproof_mended_records_total) > 0
         labels: { severity: ticket }
@@ -64,3 +64,30 @@ groups:
         expr: min(shardproof_certificate_remaining_seconds) < 30 * 86400
         labels: { severity: ticket }
         annotations: { summary: "A coordinator's certificate ends within 30 days, and workers will then refuse it." }
+  # Relays with --metrics, scraped as job="shardproof-relay".
+  - name: shardproof-relay
+    rules:
+      - alert: ShardproofRelayDown
+        expr: up{job="shardproof-relay"} == 0
+        for: 5m
+        labels: { severity: page }
+        annotations: { summary: "The relay {{ $labels.instance }} cannot be scraped, and may have exited." }
+      - alert: ShardproofRelayStuck
+        expr: avg_over_time(shardproof_relay_healthy[5m]) < 0.5
+        for: 5m
+        labels: { severity: page }
+        annotations: { summary: "The relay {{ $labels.instance }} cannot go on." }
+      - alert: ShardproofSettlementBehind
+        expr: shardproof_relay_lag_seconds > 1800
+        for: 5m
+        labels: { severity: page }
+        annotations: { summary: "The chain lacks a proof that is over half an hour old." }
+      - alert: ShardproofRelayFundsLow
+        expr: shardproof_relay_balance_ether < 50 * max_over_time(shardproof_relay_post_cost_ether[1d])
+        labels: { severity: ticket }
+        annotations: { summary: "The account of {{ $labels.instance }} covers fewer than 50 posts." }
+      - alert: ShardproofRelayNodeDown
+        expr: shardproof_relay_node_up == 0
+        for: 15m
+        labels: { severity: ticket }
+        annotations: { summary: "Node {{ $labels.node }} of {{ $labels.instance }} is away or on another chain." }

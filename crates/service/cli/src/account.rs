@@ -28,7 +28,8 @@ pub struct Account {
         env = "SIGNER_URL",
         hide_env_values = true,
         group = "signer",
-        requires = "account"
+        requires = "account",
+        value_parser = node_url
     )]
     signer_url: Option<Url>,
     /// The account that the endpoint signs for.
@@ -49,6 +50,12 @@ impl Account {
         // Not parsed with the other options, since their errors repeat the value.
         Signer::from_key(self.private_key.as_deref().expect("one signer is required"))
     }
+}
+
+/// Reads the address of a JSON-RPC endpoint.
+pub fn node_url(text: &str) -> Result<Url, &'static str> {
+    let url = text.trim().parse::<Url>().ok().filter(|it| matches!(it.scheme(), "http" | "https"));
+    url.ok_or("give an address that starts with http:// or https://; WebSockets are not supported")
 }
 
 /// Reads a price in gwei, and gives it in wei.

@@ -28,7 +28,12 @@ impl Secrets {
         while let Some(command) = commands.pop() {
             commands.extend(command.get_subcommands());
             for option in command.get_arguments() {
-                values(option, &words).for_each(|value| all.add(option, &value));
+                for value in values(option, &words) {
+                    all.add(option, &value);
+                    if let Some(delimiter) = option.get_value_delimiter() {
+                        value.split(delimiter).for_each(|item| all.add(option, item));
+                    }
+                }
             }
         }
         all.sorted()

@@ -18,6 +18,7 @@ pub struct Deployment {
     contract: Address,
     /// An Ethereum node's JSON-RPC endpoint.
     #[arg(long, env = "RPC_URL", hide_env_values = true, default_value = "http://127.0.0.1:8545")]
+    #[arg(value_parser = crate::account::node_url)]
     rpc_url: Url,
 }
 

@@ -191,8 +191,7 @@ impl Wallet {
     /// The offer's next transaction. It is noted before it is sent, since the node's answer may be lost.
     async fn sign(&self, call: &Call<'_>, gas: u64, offer: &mut Offer) -> Result<Vec<u8>> {
         let Call { to: Contract { node, address, .. }, input, value, note } = call;
-        let market = node.estimate_eip1559_fees().await?;
-        let market = Fees { max: market.max_fee_per_gas, tip: market.max_priority_fee_per_gas };
+        let market = Fees::of_market(node, Fees::LEAST_TIP).await?;
         let funds = node.get_balance(self.account()).await?.saturating_sub(*value);
         let fees = Fees::bid(market, offer.fees, self.max_fee, (funds, gas));
         if fees.max == self.max_fee {

@@ -1,6 +1,8 @@
 //! What a transaction offers for gas, under EIP-1559.
 
 use alloy_primitives::U256;
+use alloy_provider::{Provider, RootProvider};
+use alloy_transport::TransportResult;
 
 /// In wei for a unit of gas.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
@@ -12,6 +14,20 @@ pub struct Fees {
 }
 
 impl Fees {
+    /// 0.001 gwei. By default geth builds no block with a lower tip.
+    pub const LEAST_TIP: u128 = 1_000_000;
+
+    /// What gets a transaction mined now. Recent blocks may show no tips, as when builders are paid
+    /// in other ways. So the tip is also at least `least_tip`, and what the node advises if it does.
+    pub async fn of_market(node: &RootProvider, least_tip: u128) -> TransportResult<Self> {
+        let (recent, advised) =
+            futures::join!(node.estimate_eip1559_fees(), node.get_max_priority_fee_per_gas());
+        let recent = recent?;
+        let tip = recent.max_priority_fee_per_gas.max(advised.unwrap_or(0)).max(least_tip);
+        let base = recent.max_fee_per_gas.saturating_sub(recent.max_priority_fee_per_gas);
+        Ok(Self { max: base.saturating_add(tip), tip })
+    }
+
     /// The next offer for so much `gas`, of an account that has `funds` for it.
     ///
     /// No node takes an offer that the account cannot cover, so the bidding then starts again.

@@ -10,6 +10,9 @@ mod chain;
 mod contract;
 mod feed;
 mod fees;
+mod metrics;
+mod nodes;
+mod pace;
 mod queue;
 mod recut;
 mod relay;
@@ -19,14 +22,16 @@ mod thrift;
 mod voiding;
 
 use async_recursion::async_recursion as boxed;
+use std::net::SocketAddr;
 use std::num::NonZero;
+use std::path::PathBuf;
 use std::str::FromStr;
 use std::time::Duration;
 
 pub use alloy_primitives::Address;
-pub use chain::connect;
 pub use fees::Fees;
-pub use queue::Refusal;
+pub use nodes::connect;
+pub use queue::{Cause, Refusal};
 pub use relay::{Accepted, relay};
 pub use reqwest::Url;
 pub use signer::Signer;
@@ -37,7 +42,15 @@ pub enum Target {
     /// One with the interface of `contracts/Rollup.sol`.
     Rollup(Address),
     /// `contracts/Registry.sol`, and a verifier for each of the tenant's circuits.
-    Registry(Address, Vec<Address>),
+    Registry(Address, Verifiers),
+}
+
+/// Where the verifiers of a tenant's circuits are.
+pub struct Verifiers {
+    /// These stay the same.
+    pub addresses: Vec<Address>,
+    /// It has more, one a line. It is read again while a circuit has no verifier.
+    pub file: Option<PathBuf>,
 }
 
 impl Target {
@@ -69,8 +82,12 @@ impl FromStr for Confirmations {
 
 /// Where a relay posts, and how.
 pub struct Config {
-    /// An Ethereum node's JSON-RPC endpoint.
-    pub rpc_url: Url,
+    /// The JSON-RPC endpoints of one or more Ethereum nodes.
+    pub rpc_urls: Vec<Url>,
+    /// No node of another chain is used. Without it, the first node that answers names the chain.
+    pub chain_id: Option<u64>,
+    /// Where `/metrics` and `/healthz` are served.
+    pub metrics: Option<SocketAddr>,
     /// Where proofs go.
     pub target: Target,
     /// Whether those are the tenant's spans, in place of its batches.
@@ -85,6 +102,8 @@ pub struct Config {
     pub max_batches: NonZero<u16>,
     /// The most that is offered for a unit of gas, in wei.
     pub max_fee: u128,
+    /// The least tip that is offered for one, in wei.
+    pub min_tip: u128,
     /// A transaction that is not mined for so long is sent again, with higher fees.
     pub resend_after: Duration,
     /// The first of the service's batches to read. Earlier ones are never posted.

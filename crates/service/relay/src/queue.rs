@@ -23,6 +23,26 @@ pub struct Refusal {
     pub at: u64,
     /// Why not.
     pub reason: String,
+    /// What has to change.
+    pub cause: Cause,
+}
+
+/// What keeps a contract from taking a batch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Cause {
+    /// Its statement does not follow what the contract has.
+    Statement,
+    /// Its proof is good, and there is no verifier for it.
+    Verifier,
+    /// No transaction can hold it.
+    Size,
+}
+
+impl Refusal {
+    pub(crate) fn of_statement(batch: u64, at: u64, reason: String) -> Self {
+        Self { batch, at, reason, cause: Cause::Statement }
+    }
 }
 
 /// A published proof.
@@ -183,7 +203,8 @@ impl Queue {
     pub(crate) fn push(&mut self, published: PublishedProof) {
         let (batch, at) = (published.batch, self.end());
         if self.refusal.is_none() {
-            self.refusal = self.append(published).err().map(|reason| Refusal { batch, at, reason });
+            let reason = self.append(published).err();
+            self.refusal = reason.map(|reason| Refusal::of_statement(batch, at, reason));
         }
     }
 

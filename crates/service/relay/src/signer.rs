@@ -12,7 +12,7 @@ use alloy_signer_local::PrivateKeySigner;
 use anyhow::{Context, Result, anyhow, ensure};
 use serde::Deserialize;
 
-use crate::{Url, chain::connect};
+use crate::{Url, connect};
 
 /// What signs the relay's transactions.
 pub struct Signer(Kind);

@@ -24,34 +24,34 @@ pub struct CheapGas {
 pub(crate) struct Thrift(BTreeMap<u64, SystemTime>);
 
 impl Thrift {
-    /// Whether a post of these batches should wait. It does not if the service cannot say how old one
-    /// of them is, since that may be due.
+    /// How long a post of these batches should wait at most. It does not wait if the service cannot
+    /// say how old one of them is, since that may be due.
     pub(crate) async fn holds(
         &mut self,
         client: &Client,
         rule: CheapGas,
         batches: &[u64],
         base_fee: u128,
-    ) -> bool {
+    ) -> Option<Duration> {
         if base_fee <= rule.base_fee {
-            return false;
+            return None;
         }
         self.0.retain(|batch, _| batches.contains(batch));
         let new = Vec::from_iter(batches.iter().filter(|batch| !self.0.contains_key(batch)));
         for &&batch in &new {
             let Ok(Ok(status)) = timeout(STATUS_WITHIN, client.status(batch)).await else {
-                return false;
+                return None;
             };
             let acknowledged =
                 SystemTime::UNIX_EPOCH + Duration::from_millis(status.acknowledged_at);
             // The service's clock may be ahead.
             self.0.insert(batch, acknowledged.min(SystemTime::now()));
         }
-        let is_early =
-            self.0.values().all(|since| since.elapsed().unwrap_or_default() < rule.max_wait);
-        for batch in new.into_iter().filter(|_| is_early) {
+        let waited = self.0.values().min()?.elapsed().unwrap_or_default();
+        let left = rule.max_wait.checked_sub(waited).filter(|it| !it.is_zero())?;
+        for batch in new {
             tracing::info!(base_fee, "{} {batch} waits for cheaper gas", client.noun());
         }
-        is_early
+        Some(left)
     }
 }

@@ -5,19 +5,21 @@
 //! does nothing unless it is mined already. See `journal/bugs/restarted-relay-leaves-a-withdrawn-post.md`.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use alloy_primitives::U256;
-use alloy_rpc_types_eth::BlockId;
 use anyhow::{Context, Result};
 use tokio::time::Instant;
 
-use crate::chain::{Block, Chain};
+use crate::chain::{Block, Chain, Sending};
 use crate::fees::Fees;
 
 /// So many nonces are outbid at once. Only a node that is far behind shows more.
 const AT_ONCE: usize = 16;
 /// The fees under so many nonces are kept. They only save tries.
 const KEPT: usize = 256;
+/// A reorganization puts a mined post back in the pool. None is expected so long after a rewind.
+const FINAL_AFTER: Duration = Duration::from_hours(1);
 
 /// The latest transaction that this relay has sent under one nonce.
 #[derive(Clone, Copy)]
@@ -33,6 +35,7 @@ pub(crate) struct Fence {
     sent: BTreeMap<u64, Sent>,
     /// How often the relay had learnt of rewinds when the fence was last moved.
     rewinds: u64,
+    moved: Option<Instant>,
     /// The nonces below this are in doubt.
     end: u64,
     /// A node may show an old post late. So the fence follows the node until a post is seen to
@@ -58,6 +61,16 @@ impl Fence {
         nonce < self.end
     }
 
+    /// Whether a withdrawn post may yet come to light, though no block is added.
+    pub(crate) fn is_following(&self) -> bool {
+        self.is_following
+    }
+
+    /// Whether one may yet come back with a reorganization.
+    pub(crate) fn is_recent(&self) -> bool {
+        self.moved.is_some_and(|it| it.elapsed() < FINAL_AFTER)
+    }
+
     /// Outbids each nonce in doubt that `block` has not used. Returns whether there is one.
     pub(crate) async fn hold(
         &mut self,
@@ -71,10 +84,11 @@ impl Fence {
         if rewinds != self.rewinds {
             let own = self.sent.last_key_value().map_or(0, |(nonce, _)| nonce + 1);
             (self.rewinds, self.end, self.is_following) = (rewinds, self.end.max(own), true);
+            self.moved = Some(Instant::now());
         }
-        let next = chain.nonce(block.id()).await?;
+        let next = chain.nonce(block).await?;
         if self.is_following {
-            let pending = chain.nonce(BlockId::pending()).await?;
+            let pending = chain.pending_nonce().await?;
             (self.end, self.is_following) = (self.end.max(pending), pending <= next);
         }
         let mut outcome = Ok(next < self.end);
@@ -93,22 +107,22 @@ impl Fence {
 }
 
 /// It takes little gas, and must be mined first. So all of its fee is a tip, and that is doubled
-/// until the node takes it in place of whatever waits.
+/// until each node takes it in place of whatever waits.
 async fn void(chain: &Chain<'_>, nonce: u64, earlier: Option<Fees>, block: Block) -> Result<Sent> {
     let (nothing, market, funds) =
-        futures::try_join!(chain.nothing(block), chain.market_fees(), chain.balance(block))?;
+        futures::try_join!(chain.nothing(block), chain.market_fees(), chain.balance(block.id()))?;
     let covered = funds.checked_div(U256::from(nothing.gas)).unwrap_or_default().saturating_to();
     let cap = chain.config.max_fee.min(covered);
     let mut fee = Fees::bid(market, earlier, cap, (funds, nothing.gas)).max;
     loop {
         let fees = Fees { max: fee, tip: fee };
         match chain.send(&chain.sign(nothing.clone(), nonce, fees).await?).await {
-            Err(error) if Chain::is_refusal(&error) && fee < cap => {
+            Sending { is_refused: true, .. } if fee < cap => {
                 fee = fee.saturating_mul(2).clamp(1, cap);
             }
-            sent => {
+            Sending { hash, .. } => {
                 let hash =
-                    sent.context("a post from before a rewind may wait, and cannot be replaced")?;
+                    hash.context("a post from before a rewind may wait, and cannot be replaced")?;
                 tracing::warn!(nonce, "a post from before a rewind may wait; {hash} replaces it");
                 return Ok(Sent { fees, voided: Some(Instant::now()) });
             }

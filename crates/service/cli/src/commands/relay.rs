@@ -1,11 +1,16 @@
+use std::net::SocketAddr;
 use std::num::NonZero;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use clap::ArgGroup;
-use shardproof_relay::{Accepted, Address, CheapGas, Config, Confirmations, Target, Url, relay};
+use shardproof_relay::{
+    Accepted, Address, Cause, CheapGas, Config, Confirmations, Fees, Refusal, Target, Url,
+    Verifiers, relay,
+};
 
-use crate::account::{Account, wei};
+use crate::account::{Account, node_url, wei};
 use crate::output::{Outcome, Output};
 use crate::service::{Series, Service};
 
@@ -15,19 +20,32 @@ use crate::service::{Series, Service};
 /// at a batch that the contract will never take. Nothing but relays may use its account.
 #[derive(clap::Args)]
 #[command(group(ArgGroup::new("target").required(true)))]
+#[command(group(ArgGroup::new("verifiers").multiple(true)))]
 pub struct Args {
     /// The address of contracts/Registry.sol, which records any circuit's statements.
-    #[arg(long, env = "SHARDPROOF_REGISTRY", group = "target", requires = "verifier")]
+    #[arg(long, env = "SHARDPROOF_REGISTRY", group = "target", requires = "verifiers")]
     registry: Option<Address>,
     /// With --registry: the address of the verifier of each of the tenant's circuits.
-    #[arg(long, env = "SHARDPROOF_VERIFIER", value_delimiter = ',')]
+    #[arg(long, env = "SHARDPROOF_VERIFIER", value_delimiter = ',', group = "verifiers")]
     verifier: Vec<Address>,
+    /// A file of such addresses, one a line. At a circuit that has none, the relay waits until it
+    /// is added there.
+    #[arg(long, env = "SHARDPROOF_VERIFIER_FILE", value_name = "FILE", group = "verifiers")]
+    verifier_file: Option<PathBuf>,
     /// The address of a contract like contracts/Rollup.sol, which verifies proofs itself.
     #[arg(long, env = "SHARDPROOF_ROLLUP", group = "target")]
     rollup: Option<Address>,
-    /// An Ethereum node's JSON-RPC endpoint.
+    /// The JSON-RPC endpoints of Ethereum nodes, separated by commas. One that is furthest ahead is
+    /// read, and transactions go to all.
     #[arg(long, env = "RPC_URL", hide_env_values = true, default_value = "http://127.0.0.1:8545")]
-    rpc_url: Url,
+    #[arg(value_delimiter = ',', value_parser = node_url)]
+    rpc_url: Vec<Url>,
+    /// Use no node of another chain [default: that of the first node that answers].
+    #[arg(long, env = "SHARDPROOF_CHAIN_ID", value_name = "NUMBER")]
+    chain_id: Option<u64>,
+    /// Serve /metrics and /healthz at this address, such as 127.0.0.1:7402. They ask for no token.
+    #[arg(long, env = "SHARDPROOF_RELAY_METRICS", value_name = "ADDRESS")]
+    metrics: Option<SocketAddr>,
     #[command(flatten)]
     account: Account,
     /// A batch is accepted once it is in so many blocks, its own included, or once it is `finalized`.
@@ -45,6 +63,9 @@ pub struct Args {
     /// The most that is ever offered for a unit of gas.
     #[arg(long, value_parser = wei, default_value = "200")]
     max_fee_gwei: u128,
+    /// The least tip for a unit of gas. It is more if recent blocks or the node say so [default: 0.001].
+    #[arg(long, value_parser = wei)]
+    min_tip_gwei: Option<u128>,
     /// Seconds after which a transaction that is not mined is sent again, with higher fees.
     #[arg(long, default_value_t = 40)]
     resend_after: u64,
@@ -73,9 +94,14 @@ pub fn run(args: Args, output: Output) -> Result<Outcome> {
     let cheap_gas = |(base_fee, wait)| CheapGas { base_fee, max_wait: Duration::from_secs(wait) };
     let config = Config {
         signer: args.account.signer()?,
-        rpc_url: args.rpc_url,
+        rpc_urls: args.rpc_url,
+        chain_id: args.chain_id,
+        metrics: args.metrics,
         target: match args.registry {
-            Some(registry) => Target::Registry(registry, args.verifier),
+            Some(registry) => Target::Registry(
+                registry,
+                Verifiers { addresses: args.verifier, file: args.verifier_file },
+            ),
             None => Target::Rollup(args.rollup.expect("one target is required")),
         },
         spans: args.series.spans,
@@ -83,13 +109,14 @@ pub fn run(args: Args, output: Output) -> Result<Outcome> {
         cheap_gas: args.cheap_gwei.zip(args.max_wait).map(cheap_gas),
         max_batches: args.max_batches,
         max_fee: args.max_fee_gwei,
+        min_tip: args.min_tip_gwei.unwrap_or(Fees::LEAST_TIP),
         resend_after: Duration::from_secs(args.resend_after),
         from: args.from.unwrap_or(0),
         at: args.at.or(args.from).unwrap_or(0),
         until: args.until,
     };
     let report = |accepted: Accepted| {
-        let Accepted { batch, position, statement } = accepted;
+        let Accepted { batch, position, statement, .. } = accepted;
         let line = match config.target {
             Target::Rollup(_) => format!("{noun} {batch} accepted as the contract's {position}"),
             Target::Registry(..) => format!("{noun} {batch} recorded as statement {statement}"),
@@ -102,17 +129,36 @@ pub fn run(args: Args, output: Output) -> Result<Outcome> {
     else {
         return Ok(Outcome::Yes);
     };
-    let remedy = match config.target {
-        Target::Rollup(_) => format!(
-            "To go on, withdraw it with `shardproof rewind`, and submit what follows the contract's \
-             root in its place. Or submit that as a later {noun} N, and start every relay with \
-             `--from N --at {}`",
-            refusal.at
-        ),
-        Target::Registry(..) => {
-            format!("To pass over it, start every relay with `--from {}`", refusal.batch + 1)
-        }
-    };
+    let remedy = remedy(&refusal, &config.target, args.series);
     let (number, reason) = (refusal.batch, &refusal.reason);
     output.no(&refusal, format!("the contract will never take {noun} {number}: {reason}. {remedy}"))
+}
+
+/// None gives up a proof that a contract could take.
+fn remedy(refusal: &Refusal, target: &Target, series: Series) -> String {
+    let (noun, at) = (series.noun(), refusal.at);
+    match (refusal.cause, target) {
+        (Cause::Verifier, Target::Registry(..)) => {
+            "The proof is good. Name just one verifier that \
+            `shardproof contract` wrote for its circuit, with --verifier or in a --verifier-file"
+                .into()
+        }
+        (Cause::Verifier, Target::Rollup(_)) => "The proof is good. Check --rollup, and that its \
+            verifier is what `shardproof contract` writes for that circuit. If the circuit is the \
+            mistake, run `shardproof rewind`, and submit the batches for the right one"
+            .into(),
+        (Cause::Size, _) if series.spans => "To go on, start `span` with a lower --size, withdraw \
+            this one with `shardproof rewind`, and submit its batches again"
+            .into(),
+        (Cause::Size, _) => {
+            "To go on, withdraw it with `shardproof rewind`, and submit it again as \
+            batches of fewer witnesses"
+                .into()
+        }
+        (Cause::Statement, _) => format!(
+            "To go on, withdraw it with `shardproof rewind`, and submit what follows the contract's \
+             root in its place. Or submit that as a later {noun} N, and start every relay with \
+             `--from N --at {at}`"
+        ),
+    }
 }

@@ -86,6 +86,8 @@ async fn metrics_and_logs_tell_what_happened() {
     let rules = ["alerts.yml", "grafana.json", "helm/shardproof/templates/worker.yaml"];
     let rules = rules.map(|name| read(format!("deploy/{name}"))).concat();
     let words = rules.split(|c: char| !c.is_ascii_alphanumeric() && c != '_');
+    // The relay's tests look for its own.
+    let words = words.filter(|word| !word.starts_with("shardproof_relay_"));
     for metric in words.filter(|word| word.starts_with("shardproof_")) {
         let is_sample = |line: &str| line.split([' ', '{']).next() == Some(metric);
         assert!(

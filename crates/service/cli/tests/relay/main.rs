@@ -2,8 +2,10 @@
 
 mod bad_nodes;
 mod circom;
+mod circuits;
 #[path = "../common/node.rs"]
 mod node;
+mod nodes;
 mod noir;
 mod recut;
 mod registry;
@@ -14,6 +16,7 @@ mod specification;
 mod stalls;
 mod upgrade;
 mod waiting;
+mod watching;
 
 use rig::{Rig, eventually, said};
 use serde_json::json;

@@ -2,11 +2,9 @@
 
 mod gnark;
 
-use std::fs;
-
 use serde_json::{Value, json};
 use shardproof_circuit::{Builder, Expr, Requirement, Width};
-use shardproof_verifier::{Fr, solidity_verifier};
+use shardproof_verifier::Fr;
 
 use crate::let_relays_look;
 use crate::rig::{Rig, eventually, said};
@@ -14,8 +12,7 @@ use crate::rig::{Rig, eventually, said};
 impl Rig {
     /// Deploys one for the present circuit, and returns its address.
     pub async fn verifier(&self) -> String {
-        let key = self.client.verifying_key(self.circuit).await.unwrap();
-        fs::write(self.path("Verifier.sol"), solidity_verifier(&key)).unwrap();
+        self.write_verifier().await;
         self.example("verifier.mjs", &["Verifier.sol"])
     }
 
@@ -82,7 +79,8 @@ async fn each_circuit_goes_to_its_own_verifier_and_one_without_is_explained() {
     assert!(rig.run(1, &format!("--verifier {twin}")).await.contains("name only one"));
     assert!(rig.run(2, &format!("--verifier {registry}")).await.contains("no verifier is at"));
     let said = rig.run(1, "").await;
-    assert!(said.contains("batch 1: no --verifier has the key") && said.contains("`--from 2`"));
+    assert!(said.contains("batch 1: no --verifier has the key"));
+    assert!(said.contains("The proof is good") && !said.contains("--from"), "{said}");
     assert_eq!(reported(&said).0, [0]);
 
     let said = rig.run(0, &format!("--verifier {} --until 3", rig.verifier().await)).await;

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::{Duration, Instant};
 
+use alloy_primitives::keccak256;
 use axum::{Json, Router};
 use serde_json::{Value, json};
 use shardproof_circuit::generate::{Generator, Kind};
@@ -119,7 +120,9 @@ impl Anvil {
 
     /// The batch and the root of each `BatchAccepted`.
     pub async fn accepted(&self) -> Vec<(u64, String)> {
-        let logs = self.call("eth_getLogs", json!([{ "fromBlock": "0x0" }])).await;
+        let topics = [keccak256("BatchAccepted(uint256,uint256)").to_string()];
+        let logs =
+            self.call("eth_getLogs", json!([{ "fromBlock": "0x0", "topics": topics }])).await;
         let digits = |value: &Value| value.as_str().unwrap()[2..].to_owned();
         let event = |log: &Value| {
             (u64::from_str_radix(&digits(&log["topics"][1]), 16).unwrap(), digits(&log["data"]))
@@ -293,8 +296,22 @@ impl Rig {
     /// The same, with so many more public inputs.
     pub async fn allow_idle_steps_with(&mut self, inputs: usize) {
         for step in 0..3 {
-            let (mut builder, old) = (Builder::new(), self.roots[0][0]);
+            let old = self.roots[0][0];
             self.roots[step] = vec![old, old + Fr::from(step as u64 % 2)];
+        }
+        self.register_loose_circuit(inputs).await;
+        self.deploy(self.circuit).await;
+    }
+
+    /// From now on the same steps are of another circuit, of which the contract knows nothing.
+    pub async fn upgrade_circuit(&mut self) {
+        self.register_loose_circuit(1).await;
+    }
+
+    /// It allows any roots, and has the step's number and so many more public inputs.
+    async fn register_loose_circuit(&mut self, inputs: usize) {
+        for step in 0..self.roots.len() {
+            let mut builder = Builder::new();
             let [old, new] = [0, 1].map(|at| builder.public_input(self.roots[step][at]));
             let data = builder.public_input(Fr::from(step as u64));
             let more = Vec::from_iter((0..inputs).map(|_| builder.public_input(Fr::from(0))));
@@ -305,7 +322,6 @@ impl Rig {
             witness.write_to(self.path(&format!("{step}.wtns"))).unwrap();
         }
         self.circuit = self.client.register(&self.path("idle"), None, |_| ()).await.unwrap().id;
-        self.deploy(self.circuit).await;
     }
 
     /// Runs `backup` or `restore` on the coordinator's folder. `flags` end in one that takes the backup.
@@ -334,10 +350,10 @@ impl Rig {
         let (urls, token, node) = (service.urls.join(","), service.token, &self.anvil.url);
         let has_signer = flags.contains("--keystore") || flags.contains("--signer-url");
         let signer = if has_signer { String::new() } else { format!("--private-key {key}") };
-        let line = format!(
-            "relay --url {urls} --token={token} --rpc-url {node} {signer} {} {flags}",
-            self.target
-        );
+        let node =
+            if flags.contains("--rpc-url") { String::new() } else { format!("--rpc-url {node}") };
+        let line =
+            format!("relay --url {urls} --token={token} {node} {signer} {} {flags}", self.target);
         line.split_whitespace().map(String::from).collect()
     }
 

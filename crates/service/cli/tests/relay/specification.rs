@@ -34,8 +34,12 @@ fn methods() -> Value {
         "eth_feeHistory": [uint, height, { "type": "array", "items": { "type": "number" } }],
         "eth_getBalance": [address, block],
         "eth_getBlockByNumber": [height, { "type": "boolean" }],
+        "eth_getLogs": [object(json!({
+            "fromBlock": uint, "toBlock": uint, "address": address, "topics": { "const": [] },
+        }))],
         "eth_getTransactionCount": [address, block],
         "eth_getTransactionReceipt": [hash],
+        "eth_maxPriorityFeePerGas": [],
         "eth_sendRawTransaction": [bytes],
         "eth_signTransaction": [unsigned],
     })

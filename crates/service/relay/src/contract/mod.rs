@@ -42,8 +42,11 @@ pub(crate) trait Contract {
     /// The statement that `state` counts at `position`, where the queue has `queued`.
     async fn statement(&self, state: State, position: u64, queued: B256) -> Result<B256>;
 
+    /// Whether these are the topics of the event with which it took that batch.
+    fn announces(topics: &[B256], position: u64, statement: B256) -> bool;
+
     /// Tries these batches as the next after `state`, whose last is `before` if that is not
-    /// confirmed. The inner error says why the contract will never take them.
+    /// confirmed. The inner error says why no verifier of the contract will take them.
     async fn rehearse(
         &self,
         state: State,

@@ -5,13 +5,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use alloy_primitives::{Address, B256, U256};
-use alloy_sol_types::{SolCall, sol};
-use anyhow::{Context, Result, ensure};
+use alloy_sol_types::{SolCall, SolEvent, sol};
+use anyhow::{Context, Result, bail, ensure};
 use shardproof_circuit::Digest;
 use shardproof_client::Client;
 use tokio::sync::Mutex;
 
 use super::{Contract, State, reverts_with};
+use crate::Verifiers;
 use crate::chain::{Block, Chain, Post};
 use crate::queue::{Batch, Queue};
 
@@ -20,6 +21,7 @@ sol! {
     function countProved(address[] verifiers, bytes32[] statements) view returns (uint64);
     function register(address verifier, bytes[] proofs, uint256[][] publicInputs);
     function registerChain(address verifier, bytes proof, uint256 width, uint256[] packed);
+    event Proved(address indexed verifier, bytes32 indexed statement);
     error InvalidProof();
 }
 
@@ -29,25 +31,54 @@ const STATEMENTS_A_READ: usize = 1024;
 pub(crate) struct Registry<'a> {
     chain: &'a Chain<'a>,
     client: &'a Client,
-    verifiers: &'a [Address],
-    /// For each circuit so far, its verifier, or why it has none.
-    known: Mutex<BTreeMap<Digest, Result<Address, String>>>,
+    verifiers: &'a Verifiers,
+    /// What was found for each circuit so far.
+    known: Mutex<BTreeMap<Digest, Found>>,
+}
+
+/// A circuit's verifier, or why none of these is.
+type Found = Result<Address, (String, BTreeSet<Address>)>;
+
+impl Verifiers {
+    /// All that are named now.
+    pub(crate) fn read(&self) -> Result<BTreeSet<Address>> {
+        let mut all = BTreeSet::from_iter(self.addresses.iter().copied());
+        let Some(file) = &self.file else { return Ok(all) };
+        let (text, name) = (std::fs::read_to_string(file), file.display());
+        let text = text.with_context(|| format!("cannot read {name}"))?;
+        for (number, line) in (1..).zip(text.trim_start_matches('\u{feff}').lines()) {
+            let word = line.split('#').next().unwrap_or_default().trim();
+            if !word.is_empty() {
+                let address = word.parse::<Address>().ok();
+                all.insert(
+                    address.with_context(|| format!("line {number} of {name} is no address"))?,
+                );
+            }
+        }
+        Ok(all)
+    }
 }
 
 impl<'a> Registry<'a> {
-    pub(crate) fn new(chain: &'a Chain<'a>, client: &'a Client, verifiers: &'a [Address]) -> Self {
+    pub(crate) fn new(chain: &'a Chain<'a>, client: &'a Client, verifiers: &'a Verifiers) -> Self {
         Self { chain, client, verifiers, known: Mutex::default() }
     }
 
     /// The one that has the circuit's key.
     async fn verifier(&self, circuit: Digest) -> Result<Result<Address, String>> {
         let mut known = self.known.lock().await;
-        if let Some(verifier) = known.get(&circuit) {
-            return Ok(verifier.clone());
+        if let Some(&Ok(verifier)) = known.get(&circuit) {
+            return Ok(Ok(verifier));
+        }
+        let named = self.verifiers.read()?;
+        if let Some(Err((reason, tried))) = known.get(&circuit)
+            && *tried == named
+        {
+            return Ok(Err(reason.clone()));
         }
         let key = self.client.verifying_key(circuit).await?.to_bytes();
         let (latest, mut found) = (self.chain.block(Default::default()).await?, Vec::new());
-        for &verifier in BTreeSet::from_iter(self.verifiers) {
+        for &verifier in &named {
             let own = self.chain.read_from(verifier, latest, verifyingKeyCall {}).await?;
             let own =
                 own.with_context(|| format!("no contract is at {verifier}; check --verifier"))?;
@@ -58,7 +89,7 @@ impl<'a> Registry<'a> {
             [] => Err(format!("no --verifier has the key of its circuit, {circuit}")),
             _ => Err(format!("{found:?} all have its key, so name only one of them as --verifier")),
         };
-        known.insert(circuit, verifier.clone());
+        known.insert(circuit, verifier.clone().map_err(|reason| (reason, named)));
         Ok(verifier)
     }
 
@@ -91,7 +122,7 @@ impl Contract for Registry<'_> {
     async fn check(&self, State { block, .. }: State) -> Result<()> {
         // A node that is catching up may have yet to reach a verifier.
         let may_be_there = |key: Option<_>| key.is_some() || !block.is_recent();
-        for &verifier in self.verifiers {
+        for verifier in self.verifiers.read()? {
             let key = self.chain.read_from(verifier, block, verifyingKeyCall {}).await;
             ensure!(
                 key.map_or_else(|error| !Chain::is_unknown_call(&error), may_be_there),
@@ -121,6 +152,10 @@ impl Contract for Registry<'_> {
         Ok(queued)
     }
 
+    fn announces(topics: &[B256], _: u64, statement: B256) -> bool {
+        matches!(topics, [event, _, it] if *event == Proved::SIGNATURE_HASH && *it == statement)
+    }
+
     async fn rehearse(
         &self,
         state: State,
@@ -129,7 +164,12 @@ impl Contract for Registry<'_> {
     ) -> Result<Result<Post, String>> {
         let verifier = match self.verifier(batches[0].circuit).await? {
             Ok(verifier) => verifier,
-            Err(reason) => return Ok(Err(reason)),
+            Err(reason) => match &self.verifiers.file {
+                Some(file) => {
+                    bail!("the next proof waits for a change of {}: {reason}", file.display())
+                }
+                None => return Ok(Err(reason)),
+            },
         };
         let post = self.chain.estimate(state.block, encode(verifier, batches)).await;
         if reverts_with::<InvalidProof>(&post) {

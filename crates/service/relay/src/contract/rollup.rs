@@ -1,8 +1,8 @@
 //! A contract like `contracts/Rollup.sol`, which counts its batches and keeps their last root.
 
 use alloy_primitives::{B256, Bytes, U256};
-use alloy_sol_types::{SolCall, sol};
-use anyhow::{Result, ensure};
+use alloy_sol_types::{SolCall, SolEvent, sol};
+use anyhow::{Result, bail, ensure};
 
 use super::{Contract, State, reverts_with};
 use crate::chain::{Block, Chain, Post};
@@ -14,12 +14,24 @@ sol! {
     function stateRoot() view returns (uint256);
     function statementOf(uint256 batch) view returns (bytes32);
     function post(uint256 first, bytes[] proofs, uint256[][] publicInputs);
+    function nextVerifier() view returns (address);
+    event BatchAccepted(uint256 indexed batch, uint256 stateRoot);
     error WrongRoot(uint256 stateRoot);
     error InvalidProof();
     error NotAllowed();
 }
 
 pub(crate) struct Rollup<'a>(pub(crate) &'a Chain<'a>);
+
+impl Rollup<'_> {
+    /// Whether it can be given another verifier.
+    async fn can_change(&self, state: State) -> Result<bool> {
+        match self.0.read(state.block, nextVerifierCall {}).await {
+            Err(error) if Chain::is_unknown_call(&error) => Ok(false),
+            next => Ok(next?.is_some()),
+        }
+    }
+}
 
 impl Contract for Rollup<'_> {
     const OPTION: &'static str = "--rollup";
@@ -75,6 +87,10 @@ impl Contract for Rollup<'_> {
         Ok(hash)
     }
 
+    fn announces(topics: &[B256], position: u64, _: B256) -> bool {
+        topics == [BatchAccepted::SIGNATURE_HASH, U256::from(position).into()]
+    }
+
     /// The post has the inputs of the batch `before` too, so the contract takes it only behind that one.
     async fn rehearse(
         &self,
@@ -96,7 +112,16 @@ impl Contract for Rollup<'_> {
         );
         // The roots are known to chain, unless the contract's circuit has another number of inputs.
         if reverts_with::<InvalidProof>(&post) || reverts_with::<WrongRoot>(&post) {
-            return Ok(Err("it is for another circuit or key than the contract's verifier".into()));
+            let why = "is for another circuit or key than the contract's verifier";
+            if state.next_batch > self.first(state).await? && self.can_change(state).await? {
+                let (Batch { circuit, .. }, at) = (batches[0], state.next_batch);
+                bail!(
+                    "the next proof {why}. It is posted once the rollup's deployer has called \
+                     `changeCircuit` with a verifier of circuit {circuit}, for the contract's \
+                     {at}. If that circuit is a mistake, rewind"
+                );
+            }
+            return Ok(Err(format!("it {why}")));
         }
         post.map(Ok)
     }

@@ -20,6 +20,8 @@ sol! {
     function startAt(uint64 first);
     function owner() returns (address);
     error NotAllowed();
+    function changeCircuit(address verifier, uint64 first);
+    error SpansTwoCircuits(uint64 changeAt);
 }
 
 fn inputs(case: &Case) -> Vec<U256> {
@@ -126,6 +128,30 @@ fn its_numbers_can_start_late_but_only_before_its_first_batch() {
     for rollup in [&mut rollup, &mut used] {
         assert_eq!(rollup.send(start(2_000_000)), Err(NotAllowed {}.abi_encode()));
     }
+}
+
+#[test]
+fn a_verifier_holds_from_the_batch_that_it_is_named_for() {
+    let ([first, second, third], roots) = ([0, 1, 2].map(|at| steps(&[at])), states().1);
+    let mut rollup = Rollup::deploy(&first);
+    let other_key = vectors::read("padded-2-25").key;
+    let [own, other] = deploy_verifiers(&mut rollup.chain, &[&first.key, &other_key])[..] else {
+        unreachable!()
+    };
+    let change = |verifier, first| changeCircuitCall { verifier, first }.abi_encode();
+
+    assert_eq!(rollup.send(change(other, 1)), Ok(roots[0]));
+    assert_eq!(rollup.send(startAtCall { first: 9 }.abi_encode()), Err(NotAllowed {}.abi_encode()));
+    let across = Err(SpansTwoCircuits { changeAt: 1 }.abi_encode());
+    assert_eq!(rollup.send(honest(0, &[&first, &second])), across);
+    assert_eq!(rollup.send(honest(0, &[&first])), Ok(roots[1]));
+    assert_eq!(rollup.send(honest(1, &[&second])), invalid(), "under the old verifier");
+    assert_eq!(rollup.send(change(own, 0)), out_of_order(1), "for a batch that is in");
+    // A change that is due is not undone by naming a later one.
+    assert_eq!(rollup.send(change(own, 2)), Ok(roots[1]));
+    assert_eq!(rollup.send(honest(1, &[&second])), invalid());
+    assert_eq!(rollup.send(change(own, 1)), Ok(roots[1]));
+    assert_eq!(rollup.send(honest(0, &[&first, &second, &third])), Ok(roots[3]));
 }
 
 #[test]

@@ -1,0 +1,45 @@
+# A relay for a public network
+
+**The problem.** A trial of 507f417b as a rollup team found a relay that suited only anvil. It took one node and no chain id. It offered a tip of 1 wei when recent blocks showed none, and would have needed 38 minutes to reach 0.001 gwei. Idle, it made 12.6 calls a second, or 1.1 million a day. It exited at a change of circuit, and advised dropping the good proof. With it dead, every metric was healthy.
+
+## Several nodes
+
+| option | why not |
+|---|---|
+| A fallback layer under each call | The reads of one look would go to different nodes, and a block's hash from one is unknown to another. A node that answers, and has stopped following the chain, is never left. |
+| Ask all nodes for everything, and take a majority | It multiplies the calls. Nodes are trusted, so it gains nothing that is promised. |
+| **Read one, and send to all** | chosen |
+
+A survey asks each node for its chain and its height, every 30 s and after each failed look. The relay reads one of the highest, and after a failure prefers another. A silent node holds up the others for 2 s.
+
+Sending to all matters for [the fence](bugs/restarted-relay-leaves-a-withdrawn-post.md): the old post may wait in only one pool. So the pending nonce is the highest of any node, and an empty transaction is raised until no node refuses it. A node that refuses everything thus makes it cost 21,000 gas at `--max-fee-gwei`.
+
+## Few calls
+
+| option | why not |
+|---|---|
+| An option for the period | A default that suits a hosted node makes the tutorial and every test wait for it. |
+| Subscribe to new blocks | It needs WebSockets, and a second way to notice a silent node. |
+| Cache reads by the block's hash | A node that is taking in a block can answer wrongly for it, and the cache would keep that. The last check before a post must be fresh too. |
+| **Pause for an eighth of the time since anything happened** | chosen, with 2 s at most while a proof is unconfirmed, and otherwise 30 s |
+
+A look that finds the block at which there was nothing to do is one call. Proofs come by a long poll of the service, so none waits for the pause.
+
+IDLE
+
+## A change of circuit
+
+A registry's relay must learn of a verifier while it runs.
+
+| option | why not |
+|---|---|
+| Ask the rollup for `verifier` and `nextVerifier` | Only our example has them. After two changes a restarted relay would not find the one in between. |
+| Search the chain's events | Hosted nodes limit the range. |
+| Reload all options on SIGHUP | It is a second way to start, for one list. |
+| **A file that is read again while a circuit has no verifier** | chosen. It also suits a ConfigMap. |
+
+`Rollup.sol` gained `changeCircuit`, as the other example has. The verifier, its width and the batch of the next change share one slot, so a post reads one more word. The relay waits for that call only if the contract has it, and has taken a batch already. Otherwise the address is more likely wrong, and it exits as before.
+
+## Health
+
+The service could have been told what is settled, but the relay's token should be read-only, and a dead relay tells nothing. So Prometheus scrapes the relay. The lag counts from the service's acknowledgement, so no restart resets it. `/healthz` has no token, and a node's error can quote its key, so it gives only fixed words.
