@@ -52,6 +52,25 @@ if (task === "register") {
   assert.equal((await client.proof(await client.submit(circuit, 1_204_331, ["2.wtns"]))).proof, old.proof);
   assert.equal((await new Client().skip(1_204_332)).state, "skipped");
   assert.deepEqual([await client.proofIn(0, 2), (await new Client().proofs().next()).value.batch], [old, 1_204_331]);
+} else if (task === "spans") {
+  const [[circuit], first, spans] = [rest, 1_204_333, { spans: true }];
+  const batches = { first, last: first + 1 };
+  await fails(Refused, "not_found", client.proof(0, spans));
+  assert.equal((await client.setSpans("only", { from: first })).next_batch, first);
+  const early = client.proof(0, spans);
+  await client.submit(circuit, first, ["0.wtns"]);
+  const second = await client.submit(circuit, first + 1, ["1.wtns"]);
+  assert.deepEqual((await client.spanning()).next, { state: "ready", batches, can_grow: true });
+  await client.submitSpan(0, batches);
+  const span = await early;
+  const job = await client.status(0, spans);
+  assert.deepEqual([span.witnesses, span.batches, job.batches], [2, batches, batches]);
+  assert.deepEqual([await client.proof(job), (await client.proofs(0, spans).next()).value], [span, span]);
+  await fails(NotPublished, "that of span 0", client.proof(second));
+  const generation = (await client.rewind(first)).number - 1;
+  await fails(Refused, "forked", new Client({ generation }).submitSpan(0, batches));
+  assert.equal((await client.proofIn(generation, 0, spans)).proof, span.proof);
+  await fails(Refused, "forked", client.proofs(0, spans).next());
 } else if (task === "follow") {
   let left = Number(rest[0]);
   for await (const published of client.proofs()) {

@@ -3,8 +3,10 @@
 import itertools
 import json
 import os
+import pickle
 import sys
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from shardproof import Client, NotPublished, Refused, Unreachable
@@ -17,6 +19,7 @@ def fails(kind: type[Exception], text: str, call: Callable[[], object]) -> None:
         call()
     except kind as error:
         assert text in str(error), error
+        assert isinstance(error, OSError) or str(pickle.loads(pickle.dumps(error))) == str(error)
     else:
         raise AssertionError(f"no error with {text}")
 
@@ -64,6 +67,23 @@ match sys.argv[1:]:
         assert client.proof(client.submit(circuit, 1_204_331, "2.wtns"))["proof"] == old["proof"]
         assert Client().skip(1_204_332)["state"] == "skipped"
         assert client.proof_in(0, 2) == old and next(Client().proofs())["batch"] == 1_204_331
+    case ["spans", circuit]:
+        first = 1_204_333
+        fails(Refused, "not_found", lambda: client.proof(0, spans=True))
+        assert client.set_spans("only", first)["next_batch"] == first
+        early = ThreadPoolExecutor().submit(lambda: client.proof(0, spans=True))
+        jobs = [client.submit(circuit, first + at, f"{at}.wtns") for at in (0, 1)]
+        assert client.spanning()["next"] == {"state": "ready", "batches": {"first": first, "last": first + 1}, "can_grow": True}
+        client.submit_span(0, first, first + 1)
+        span = early.result()
+        assert span["witnesses"] == 2 and span["batches"] == {"first": first, "last": first + 1}
+        job = client.status(0, spans=True)
+        assert job["batches"] == span["batches"] and client.proof(job) == span == next(client.proofs(spans=True))
+        fails(NotPublished, "that of span 0", lambda: client.proof(jobs[1]))
+        stale, before = Client(generation=client.generation()["number"]), client.rewind(first)["number"] - 1
+        fails(Refused, "forked", lambda: next(client.proofs(spans=True)))
+        fails(Refused, "forked", lambda: stale.submit_span(0, first, first + 1))
+        assert client.proof_in(before, 0, spans=True)["proof"] == span["proof"]
     case ["follow", count]:
         for published in itertools.islice(client.proofs(), int(count)):
             print(published["batch"], flush=True)

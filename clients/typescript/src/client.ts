@@ -1,14 +1,22 @@
 /** What a tenant does: register a circuit, submit batches, and read their proofs. And what a market reads. */
 
 import { setTimeout as sleep } from "node:timers/promises";
+import { Refused, Unreachable } from "./errors.js";
 import { type Input, readInputs } from "./inputs.js";
-import { Files, JsonText, PAUSE_MS, type Query, Refused, Source, Transport, Unreachable, fewAtOnce } from "./transport.js";
-import type { CellStatus, CircuitInfo, Generation, JobStatus, NumberedReceipt, OpenUpload, ProofPage, PublishedProof, Registration, VerdictSummary } from "./types.js";
+import { Files, JsonText, PAUSE_MS, Source, Transport, fewAtOnce } from "./transport.js";
+import type { CellStatus, CircuitInfo, Generation, JobStatus, NumberedReceipt, OpenUpload, ProofPage, PublishedProof, Registration, SpanMode, SpanRange, Spanning, VerdictSummary } from "./types.js";
 import { Upload, publicInputs } from "./upload.js";
 
 const POLL_MS = 10_000;
 /** A leader that falls takes an unfinished registration with it. */
 const MAX_SENDS = 20;
+
+export type Query = Record<string, string | number | boolean | undefined>;
+
+export interface Series {
+  /** Take the tenant's spans in place of its batches. Numbers are then those of spans. */
+  spans?: boolean;
+}
 
 export interface Options {
   /** Every coordinator's API. The default is SHARDPROOF_URL, which has commas between them. */
@@ -32,16 +40,17 @@ export interface Options {
 export class NotPublished extends Error {
   constructor(
     readonly job: JobStatus,
-    reason = job.failure?.reason ?? job.state,
+    reason = job.failure?.reason ?? (job.state === "spanned" ? `spanned, so its proof is that of span ${job.span}` : job.state),
   ) {
-    super(`batch ${job.batch}: ${reason}`);
+    super(`${job.tenant?.endsWith(".spans") ? "span" : "batch"} ${job.batch}: ${reason}`);
   }
 }
 
 export class Client {
   readonly #transport: Transport;
   readonly #poll: Query;
-  #history?: string;
+  /** For batches, and for spans. */
+  readonly #histories = new Map<boolean, string | undefined>();
   /** A rewind puts another object here, so calls that have begun keep theirs. */
   #known: { number?: Promise<number> };
 
@@ -158,27 +167,33 @@ export class Client {
     await this.call("DELETE", `/v1/uploads/${upload}`);
   }
 
-  /** How the batch stands now. */
-  status(batch: number): Promise<JobStatus> {
-    return this.call("GET", `/v1/batches/${batch}`);
+  /** How the batch stands now. That of a span has its `batches`. */
+  status(batch: number, { spans }: Series = {}): Promise<JobStatus> {
+    return this.call("GET", `/v1/batches/${batch}`, { spans });
   }
 
   /**
    * Waits until the batch is published. Throws `NotPublished` if it fails, is skipped, or is proved only in a span.
    * Given the job that `submit` returned, it also throws that if the batch has since been given another statement.
+   * It waits for a span that has yet to be asked for, unless spans are off.
    */
-  async proof(wanted: number | JobStatus): Promise<PublishedProof> {
+  async proof(wanted: number | JobStatus, { spans }: Series = {}): Promise<PublishedProof> {
     const { batch, statement } = typeof wanted === "number" ? { batch: wanted, statement: undefined } : wanted;
+    if (typeof wanted !== "number" && wanted.tenant?.endsWith(".spans")) spans = true;
     let proof: PublishedProof | undefined;
     for (;;) {
-      const job = await this.call<JobStatus>("GET", `/v1/batches/${batch}`, this.#poll);
+      const job = await this.call<JobStatus>("GET", `/v1/batches/${batch}`, { spans, ...this.#poll }).catch(async (error) => {
+        if (!(spans && error instanceof Refused && error.code === "not_found") || (await this.spanning()).mode === "off") throw error;
+        await sleep(PAUSE_MS);
+      });
+      if (!job) continue;
       if (statement && (job.statement ?? statement) !== statement) {
         throw new NotPublished(job, "it has since been given another statement");
       }
       if (job.state === "published") {
         // The service may be restored between two calls, so the status is read after the proof too.
         if (proof) return proof;
-        proof = await this.call<PublishedProof>("GET", `/v1/batches/${batch}/proof`);
+        proof = await this.call<PublishedProof>("GET", `/v1/batches/${batch}/proof`, { spans });
         if (!statement) return proof;
       } else if (!["queued", "proving", "proved"].includes(job.state)) {
         throw new NotPublished(job);
@@ -191,11 +206,11 @@ export class Client {
    * It throws `Refused` with the code `forked` after a restore or a rewind, since those numbers may be used again.
    * It does so too if that came since this client last read proofs. The call after that starts afresh.
    */
-  async *proofs(from = 0): AsyncGenerator<PublishedProof> {
-    let history = this.#history;
+  async *proofs(from = 0, { spans }: Series = {}): AsyncGenerator<PublishedProof> {
+    let history = this.#histories.get(Boolean(spans));
     for (;;) {
-      const page = await this.call<ProofPage>("GET", "/v1/proofs", { from, ...this.#poll });
-      this.#history = page.history ?? history;
+      const page = await this.call<ProofPage>("GET", "/v1/proofs", { from, spans, ...this.#poll });
+      this.#histories.set(Boolean(spans), page.history ?? history);
       if (page.history && page.history !== (history ??= page.history)) {
         throw new Refused({ code: "forked", message: "the service was restored or the tenant has rewound, so batch numbers may be used again" });
       }
@@ -272,8 +287,23 @@ export class Client {
   }
 
   /** The proof that this number had in that generation, even if it has been withdrawn. */
-  proofIn(generation: number, batch: number): Promise<PublishedProof> {
-    return this.call("GET", `/v1/batches/${batch}/proof`, { generation });
+  proofIn(generation: number, batch: number, { spans }: Series = {}): Promise<PublishedProof> {
+    return this.call("GET", `/v1/batches/${batch}/proof`, { generation, spans });
+  }
+
+  /** Says whether batches are kept for spans: `both` also gives each its own proof, and `only` does not. `from` is the first, if spans were off. */
+  setSpans(mode: SpanMode, { from }: { from?: number } = {}): Promise<Spanning> {
+    return this.#set("PUT", "/v1/spans", { mode, from });
+  }
+
+  /** How far spans have come. `next` has the batches that span `next_span` can have. */
+  spanning(): Promise<Spanning> {
+    return this.call("GET", "/v1/spans");
+  }
+
+  /** Has these batches proved as that span. They must start where `spanning().next` does. It is safe to repeat. */
+  submitSpan(span: number, { first, last }: SpanRange): Promise<Spanning> {
+    return this.call("PUT", `/v1/spans/${span}`, {}, { first, last });
   }
 
   async #begin(verb: string, batch: number): Promise<Generation> {
@@ -301,7 +331,7 @@ export class Client {
   }
 
   /** Changes a setting. Each try names its moment, so that one which arrives late does nothing. */
-  #set<T>(method: string, path: string, body?: Files): Promise<T> {
+  #set<T>(method: string, path: string, body?: unknown): Promise<T> {
     return this.#transport.repeat(async () => {
       const seen = await this.#transport.once<Buffer>("GET", "/v1/seen");
       return this.#transport.once<T>(method, path, {}, body, { "shardproof-seen": seen.toString() });

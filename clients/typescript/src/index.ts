@@ -2,5 +2,5 @@
 
 export { Client, NotPublished, type Options } from "./client.js";
 export type { Input } from "./inputs.js";
-export { Refused, Unreachable } from "./transport.js";
+export { Refused, Unreachable } from "./errors.js";
 export type * from "./types.js";

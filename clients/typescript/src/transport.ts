@@ -9,7 +9,8 @@ import { buffer } from "node:stream/consumers";
 import { pipeline } from "node:stream/promises";
 import { setTimeout as sleep } from "node:timers/promises";
 import { type TLSSocket, createSecureContext, rootCertificates } from "node:tls";
-import type { ApiError, ErrorCode } from "./types.js";
+import type { Query } from "./client.js";
+import { Refused, Unreachable } from "./errors.js";
 
 export const PAUSE_MS = 200;
 const PROBE_MS = 10000;
@@ -18,23 +19,6 @@ const BLOCK_BYTES = 1 << 20;
 /** So many times a write gets twice as long, and uses up no patience. */
 const MAX_OVERRUNS = 5;
 export const PASSING = ["not_leader", "unavailable", "queue_full"];
-
-export type Query = Record<string, string | number | boolean | undefined>;
-
-/** The service said no. `code` is stable, and the message is not. */
-export class Refused extends Error {
-  readonly code: ErrorCode;
-  readonly retryAfterMs?: number;
-
-  constructor(error: ApiError) {
-    super(`${error.code}: ${error.message}`);
-    this.code = error.code;
-    this.retryAfterMs = error.retry_after_ms ?? undefined;
-  }
-}
-
-/** No answer came. The call may or may not have taken effect, and is safe to repeat. */
-export class Unreachable extends Error {}
 
 /** A leader that is alive needs longer for a write. */
 class Overrun extends Unreachable {}

@@ -17,6 +17,11 @@ export interface components {
             message: string;
             /**
              * Format: int64
+             * @description With `deleted`, the lowest number that is not. A follower goes on from there.
+             */
+            next?: number | null;
+            /**
+             * Format: int64
              * @description How long to wait before calling again.
              */
             retry_after_ms?: number | null;
@@ -156,7 +161,7 @@ export interface components {
          * @description Stable codes. [`ErrorCode::is_transient`] separates "try again" from bad input.
          * @enum {string}
          */
-        ErrorCode: "bad_request" | "incompatible_version" | "unauthenticated" | "forbidden" | "not_found" | "too_large" | "conflict" | "forked" | "not_published" | "not_leader" | "queue_full" | "unavailable" | "wrong_service";
+        ErrorCode: "bad_request" | "incompatible_version" | "unauthenticated" | "forbidden" | "not_found" | "too_large" | "conflict" | "forked" | "not_published" | "not_leader" | "queue_full" | "unavailable" | "wrong_service" | "deleted";
         /** @description Why a job failed, and what to do about it. */
         Failure: {
             /** @description For programs. */
@@ -586,6 +591,7 @@ export interface components {
              * @description The number of its job.
              */
             batch: number;
+            batches?: components["schemas"]["SpanRange"] | null;
             /** @description The id of its circuit. */
             circuit: string;
             /** @description Hexadecimal. */

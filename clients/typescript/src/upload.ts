@@ -1,6 +1,7 @@
 /** Sending a batch's .wtns files, and going on from where a broken connection left them. */
 
-import { Files, PASSING, Refused, type Source, type Transport, Unreachable } from "./transport.js";
+import { Refused, Unreachable } from "./errors.js";
+import { Files, PASSING, type Source, type Transport } from "./transport.js";
 import type { JobStatus, NewUpload, Submission, UploadStatus } from "./types.js";
 
 /** In a .wtns file, after the header and the constant 1. */

@@ -152,7 +152,7 @@ class Drained(TypedDict):
     """
 
 
-ErrorCode: TypeAlias = Literal["bad_request", "incompatible_version", "unauthenticated", "forbidden", "not_found", "too_large", "conflict", "forked", "not_published", "not_leader", "queue_full", "unavailable", "wrong_service"]
+ErrorCode: TypeAlias = Literal["bad_request", "incompatible_version", "unauthenticated", "forbidden", "not_found", "too_large", "conflict", "forked", "not_published", "not_leader", "queue_full", "unavailable", "wrong_service", "deleted"]
 """
 Stable codes. [`ErrorCode::is_transient`] separates "try again" from bad input.
 """
@@ -477,33 +477,6 @@ class Overview(TypedDict):
     verdicts: int
     """
     Of all terms together.
-    """
-
-
-class PublishedProof(TypedDict):
-    """
-    A proof, with all that is needed to verify it but the circuit's key.
-    """
-
-    batch: int
-    """
-    The number of its job.
-    """
-    circuit: str
-    """
-    The id of its circuit.
-    """
-    proof: str
-    """
-    Hexadecimal.
-    """
-    public: list[str]
-    """
-    Decimal strings, as snarkjs writes them: each witness's, one after another.
-    """
-    witnesses: int
-    """
-    How many witnesses it is about.
     """
 
 
@@ -1030,6 +1003,10 @@ class ApiError(TypedDict):
     """
     For people: what was wrong, and what to do next.
     """
+    next: NotRequired[int | None]
+    """
+    With `deleted`, the lowest number that is not. A follower goes on from there.
+    """
     retry_after_ms: NotRequired[int | None]
     """
     How long to wait before calling again.
@@ -1250,22 +1227,31 @@ class Pack(TypedDict, closed=True):
     """
 
 
-class ProofPage(TypedDict):
+class PublishedProof(TypedDict):
     """
-    Consecutive published proofs. A batch that is left out was skipped.
+    A proof, with all that is needed to verify it but the circuit's key.
     """
 
-    history: NotRequired[str | None]
+    batch: int
     """
-    It changes with a restore or a rewind, after which the numbers of earlier pages may be used again.
+    The number of its job.
     """
-    next: int
+    batches: NotRequired[SpanRange | None]
+    circuit: str
     """
-    Where the next page starts.
+    The id of its circuit.
     """
-    proofs: list[PublishedProof]
+    proof: str
     """
-    In the order of their batches.
+    Hexadecimal.
+    """
+    public: list[str]
+    """
+    Decimal strings, as snarkjs writes them: each witness's, one after another.
+    """
+    witnesses: int
+    """
+    How many witnesses it is about.
     """
 
 
@@ -1513,4 +1499,23 @@ class NumberedReceipt(TypedDict):
     receipt: SignedReceipt
     """
     With the service's signature.
+    """
+
+
+class ProofPage(TypedDict):
+    """
+    Consecutive published proofs. A batch that is left out was skipped.
+    """
+
+    history: NotRequired[str | None]
+    """
+    It changes with a restore or a rewind, after which the numbers of earlier pages may be used again.
+    """
+    next: int
+    """
+    Where the next page starts.
+    """
+    proofs: list[PublishedProof]
+    """
+    In the order of their batches.
     """

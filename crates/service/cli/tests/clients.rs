@@ -155,6 +155,7 @@ async fn install_and_use(install: &str, program: &str) {
     assert_eq!(recipients, format!("900000000000000000001 1000000000000000000001 {}", 1u128 << 70));
 
     tenant.run(&format!("{program} rewind {circuit}")).await;
+    tenant.run(&format!("{program} spans {circuit}")).await;
 }
 
 #[tokio::test]
@@ -178,6 +179,7 @@ async fn the_typescript_package_installs_and_proves() {
         cp "$TOP/tests/clients/tenant.mts" .
         "$TOP/node_modules/.bin/tsc" --strict --module nodenext --target es2022 \
             --typeRoots "$TOP/node_modules/@types" --types node tenant.mts
+        "$TOP/tests/clients/projects"
     "#;
     install_and_use(install, "node tenant.mjs").await;
 }
