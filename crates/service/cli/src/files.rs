@@ -10,7 +10,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use encoding_rs::UTF_8;
-use serde::{Deserialize, de::DeserializeOwned};
+use serde::Deserialize;
+use serde::de::{DeserializeOwned, Error as _};
 use serde_json::Value;
 use shardproof_calculator::Calculator;
 use shardproof_local::files;
@@ -18,11 +19,19 @@ use shardproof_protocol::{
     Settled, SignedNote,
     api::{NumberedReceipt, VerdictSummary},
 };
+use shardproof_store::without_value;
 use shardproof_verifier::{Fr, Proof, VerifyingKey, parse_public};
 use tempfile::{NamedTempFile, TempPath};
 
 /// Far above any of these files, and far below a witness or a setup given by mistake.
 const MAX_BYTES: u64 = 128 << 20;
+
+/// In the place of a file, it means standard input or output.
+const STANDARD: &str = "-";
+
+fn or_standard_input(path: &Path) -> &Path {
+    if path == STANDARD { Path::new("/dev/stdin") } else { path }
+}
 
 pub fn read_key(path: &Path) -> Result<VerifyingKey> {
     read(path, |bytes| Ok(VerifyingKey::from_bytes(bytes)?))
@@ -34,6 +43,7 @@ pub fn read_proof(key: &VerifyingKey, path: &Path) -> Result<Proof> {
 
 /// A pipe can be read only once. If `path` names one, it then names a copy, while the result is kept.
 pub fn unpipe(path: &mut PathBuf) -> Result<Option<TempPath>> {
+    *path = or_standard_input(path).into();
     if !path.metadata().is_ok_and(|it| it.file_type().is_fifo()) {
         return Ok(None);
     }
@@ -70,7 +80,9 @@ pub fn read_public(path: &Path) -> Result<Vec<Vec<Fr>>> {
 
 /// Windows' editors and shells write a byte order mark, or UTF-16.
 pub fn json<T: DeserializeOwned>(bytes: &[u8]) -> serde_json::Result<T> {
-    serde_json::from_str(&UTF_8.decode(bytes).0)
+    let value = serde_json::from_str(&UTF_8.decode(bytes).0);
+    // A key may be given in the place of any file.
+    value.map_err(|error| serde_json::Error::custom(without_value(&error.to_string())))
 }
 
 /// One file of a market's books, which has receipts, claims or verdicts.
@@ -87,13 +99,12 @@ pub struct Books {
 /// As `receipts --json` prints it, which may be of any length, or as `claim --json` or `verdicts --json` does.
 pub fn read_books(path: &Path) -> Result<Books> {
     let read = || {
-        let bytes = std::fs::read(path)?;
-        let text = UTF_8.decode(&bytes).0;
-        anyhow::Ok(match text.trim_start().starts_with('{') {
-            true => serde_json::from_str(&text)?,
-            false => match serde_json::from_str(&text) {
+        let bytes = std::fs::read(or_standard_input(path))?;
+        anyhow::Ok(match UTF_8.decode(&bytes).0.trim_start().starts_with('{') {
+            true => json(&bytes)?,
+            false => match json(&bytes) {
                 Ok(verdicts) => Books { verdicts, ..Books::default() },
-                Err(_) => Books { receipts: serde_json::from_str(&text)?, ..Books::default() },
+                Err(_) => Books { receipts: json(&bytes)?, ..Books::default() },
             },
         })
     };
@@ -136,7 +147,8 @@ fn write_whole(path: &Path, bytes: &[u8]) -> std::io::Result<()> {
 fn read<T>(path: &Path, decode: impl FnOnce(&[u8]) -> Result<T>) -> Result<T> {
     let attempt = || {
         let mut bytes = Vec::new();
-        let length = File::open(path)?.take(MAX_BYTES).read_to_end(&mut bytes)?;
+        let length =
+            File::open(or_standard_input(path))?.take(MAX_BYTES).read_to_end(&mut bytes)?;
         ensure!((length as u64) < MAX_BYTES, "it is far too large");
         decode(&bytes)
     };

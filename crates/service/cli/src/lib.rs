@@ -36,7 +36,7 @@ use shardproof_circuit::size;
 use shardproof_local::binaries::{LAB, LAB_COMMANDS};
 
 use crate::logging::LogFormat;
-use crate::output::{Outcome, Output};
+use crate::output::{Outcome, Output, Unread};
 use crate::secrets::Secrets;
 
 /// The release, and a digest of the sources.
@@ -45,6 +45,7 @@ pub const VERSION: &str = concat!(env!("CARGO_PKG_VERSION"), "+", env!("SHARDPRO
 #[derive(Parser)]
 #[command(
     version = VERSION,
+    propagate_version = true,
     args_override_self = true,
     after_help = "Exit status: 0 for success, 1 for a \"no\" (an invalid proof, an unsatisfied \
                   witness, a failed job), 2 for bad usage or unreadable input."
@@ -80,7 +81,9 @@ pub fn main<C: Subcommand>(
         secrets = Secrets::of(&command, &args);
         let command = precedence::without_overruled_variables(command, &args);
         let matches = command.try_get_matches_from(&args);
-        let cli = matches.and_then(|matches| Cli::from_arg_matches(&matches));
+        let cli = matches
+            .inspect(files::destinations::spare_named_files)
+            .and_then(|matches| Cli::from_arg_matches(&matches));
         let cli = cli.or_else(|error| bad_usage(error, &secrets.clone().with_stray(&args)))?;
         logging::start(cli.log_format, secrets.clone());
         run(cli.command, Output::new(cli.json))
@@ -88,8 +91,10 @@ pub fn main<C: Subcommand>(
     match outcome {
         Ok(Outcome::Yes) => ExitCode::SUCCESS,
         Ok(Outcome::No) => ExitCode::from(1),
+        // As a shell reports a program that SIGPIPE has ended.
+        Err(error) if error.is::<Unread>() => ExitCode::from(141),
         Err(error) => {
-            eprintln!("error: {}", secrets.hide(&format!("{error:#}")));
+            let _ = writeln!(stderr(), "error: {}", secrets.hide(&format!("{error:#}")));
             ExitCode::from(2)
         }
     }

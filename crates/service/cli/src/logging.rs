@@ -39,8 +39,10 @@ pub fn start(format: LogFormat, secrets: Secrets) {
         tracing_subscriber::fmt().with_env_filter(filter).with_writer(Arc::new(Log(secrets)));
     // A log on a full disk would be reported to that same log, by a macro that panics if it fails.
     let logs = logs.log_internal_errors(false);
+    let has_colour =
+        stderr().is_terminal() && std::env::var_os("NO_COLOR").is_none_or(|it| it.is_empty());
     match format {
-        LogFormat::Text => logs.with_ansi(stderr().is_terminal()).with_target(false).init(),
+        LogFormat::Text => logs.with_ansi(has_colour).with_target(false).init(),
         LogFormat::Json => logs.json().flatten_event(true).init(),
     }
 }

@@ -1,7 +1,7 @@
 //! How a command ends: its result on standard output, and its exit status.
 
 use std::fmt::Display;
-use std::io::{Write, stderr, stdout};
+use std::io::{ErrorKind, Write, stderr, stdout};
 
 use anyhow::Result;
 use serde::Serialize;
@@ -15,6 +15,19 @@ pub enum Outcome {
     Yes,
     /// Exit 1: an invalid proof or evidence, an unsatisfied witness, a failed job.
     No,
+}
+
+/// The reader of standard output has had enough, as `head` does. Nothing is said of that.
+#[derive(Debug, thiserror::Error)]
+#[error("standard output is closed")]
+pub(crate) struct Unread;
+
+fn print(bytes: &[u8]) -> Result<()> {
+    let mut output = stdout().lock();
+    match output.write_all(bytes).and_then(|()| output.flush()) {
+        Err(error) if error.kind() == ErrorKind::BrokenPipe => Err(Unread.into()),
+        written => Ok(written?),
+    }
 }
 
 /// Standard output, for people or with `--json` for scripts.
@@ -34,20 +47,20 @@ impl Output {
         let line = if self.json { serde_json::to_string(&json)? } else { text.to_string() };
         match has_standard_output() {
             true => writeln!(stderr(), "{line}")?,
-            false => writeln!(stdout(), "{line}")?,
+            false => print((line + "\n").as_bytes())?,
         }
         Ok(Outcome::Yes)
     }
 
     /// Reports success with a document that has a format of its own.
     pub fn raw(self, document: &[u8]) -> Result<Outcome> {
-        stdout().write_all(document)?;
+        print(document)?;
         Ok(Outcome::Yes)
     }
 
     /// Reports a "no". The reason goes to standard error, where a script's log will show it.
     pub fn no(self, json: impl Serialize, reason: impl Display) -> Result<Outcome> {
-        eprintln!("{reason}");
+        let _ = writeln!(stderr(), "{reason}");
         if self.json {
             self.yes(json, reason)?;
         }

@@ -5,8 +5,11 @@
 
 use std::cmp::Reverse;
 use std::ffi::OsString;
+use std::path::Path;
 
+use base64::prelude::{BASE64_STANDARD, Engine};
 use clap::{Arg, Command};
+use percent_encoding::percent_decode_str;
 
 const HIDDEN: &str = "(hidden)";
 /// No key or token is shorter, and a message may have any shorter word.
@@ -41,7 +44,14 @@ impl Secrets {
 
     /// With every word that could be a key or a token. A mistake may put one anywhere in a command line.
     pub fn with_stray(mut self, args: &[OsString]) -> Self {
-        for word in args.iter().map(|it| it.to_string_lossy()) {
+        for word in args.iter().skip(1).map(|it| it.to_string_lossy()) {
+            let value = match word.strip_prefix("--") {
+                Some(option) => option.split_once('=').map_or("", |it| it.1),
+                None => &word,
+            };
+            let is_plain =
+                value.contains("://") || value.parse::<u128>().is_ok() || Path::new(value).exists();
+            self.0.extend((value.len() >= SHORTEST && !is_plain).then(|| value.into()));
             let digits = word.split(|it: char| !it.is_ascii_hexdigit());
             self.0.extend(digits.filter(|it| it.len() >= 2 * SHORTEST).map(String::from));
         }
@@ -74,7 +84,12 @@ impl Secrets {
     /// Whichever option has it: the user and password of a URL, and a private key in PEM.
     fn add_evident(&mut self, value: &str) {
         let users = value.split("://").skip(1).filter_map(|it| Some(&it[..=it.rfind('@')?]));
-        self.0.extend(users.filter(|it| it.len() > 1).map(String::from));
+        for user in users.filter(|it| it.len() > 1) {
+            // A node may repeat the header in which they are sent.
+            let mut pair = Vec::from_iter(percent_decode_str(&user[..user.len() - 1]));
+            pair.extend((!user.contains(':')).then_some(b':'));
+            self.0.extend([user.into(), BASE64_STANDARD.encode(pair)]);
+        }
         if value.contains("PRIVATE KEY-----") {
             let lines = value.split_whitespace().filter(|it| !it.contains("-----"));
             self.0.extend(lines.filter(|it| it.len() >= SHORTEST).map(String::from));

@@ -4,7 +4,7 @@ use std::fs;
 use std::process::{Output, Stdio};
 use std::time::Duration;
 
-use axum::http::{StatusCode, Uri};
+use axum::http::{HeaderMap, StatusCode, Uri};
 use shardproof_lab::scratch::Scratch;
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::net::TcpListener;
@@ -16,7 +16,7 @@ const KEY: &str = "7c7c7c7c7c7c7c7c7c7c7c7c7c7c7c7c7c7c7c7c7c7c7c7c7c7c7c7c7c7c7
 /// Only there to end a test that would hang.
 const FOR_EVER: Duration = Duration::from_secs(120);
 
-/// A shell in a folder of its own. `$NODE` is the host of a node that refuses each call, and repeats its path.
+/// A shell in a folder of its own. `$NODE` is the host of a node that refuses each call, and repeats its path and its headers.
 struct Shell {
     folder: Scratch,
     node: String,
@@ -26,7 +26,9 @@ impl Shell {
     async fn new() -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let node = listener.local_addr().unwrap().to_string();
-        let refuse = async |uri: Uri| (StatusCode::UNAUTHORIZED, format!("no such key: {uri}"));
+        let refuse = async |uri: Uri, headers: HeaderMap| {
+            (StatusCode::UNAUTHORIZED, format!("no such key: {uri} {headers:?}"))
+        };
         tokio::spawn(axum::serve(listener, axum::Router::new().fallback(refuse)).into_future());
         Self { folder: Scratch::new(), node }
     }
@@ -77,6 +79,11 @@ async fn a_mistake_in_a_file_is_named_by_its_place() {
             r#"echo "\"$KEY\"" > f; $SP stake leave --keystore f --password-file password"#,
             "not a keystore",
         ),
+        (r#"echo "\"$KEY\"" > f; $SP tally f --signer $SHARDPROOF_CONTRACT"#, "line 1"),
+        (
+            r#"echo "[\"$KEY\"]" > f; $SP claim f --receipts f --signer $SHARDPROOF_CONTRACT"#,
+            "line 1",
+        ),
     ];
     shell.check(&cases).await;
 }
@@ -87,6 +94,9 @@ async fn neither_usage_nor_help_quotes_a_secret() {
         ("RPC_URL=node.example/v3/$KEY $SP stake status", "--rpc-url"),
         ("$SP stake leave --signer-url signer.example?key=7c7c7c", "--signer-url"),
         ("$SP stake leave --private-key= 0x$KEY", "unexpected argument"),
+        ("$SP receipts --token= 777777-not/hexadecimal", "unexpected argument"),
+        ("$SP 777777-not/hexadecimal", "unrecognized subcommand"),
+        ("$SP status --batch=777777-not/hexadecimal", "--batch"),
         ("$SP stake leave --signer-url http://$NODE --account 0x$KEY", "--account"),
         ("SHARDPROOF_MARKET_URL=http://me:7c7c7c@$NODE $SP stake status --help", "--market-url"),
         ("SHARDPROOF_ETCD=http://a:7c7c7c@one,http://b:7c7c7c@two $SP backup --help", "two"),
@@ -108,6 +118,10 @@ async fn nor_does_an_error() {
         (
             "$SP judge --key $KEY --url http://$NODE --token t --market-url http://$NODE",
             "no key at",
+        ),
+        (
+            "RPC_URL=http://me:pass%40word@$NODE $SP stake status --worker $SHARDPROOF_CONTRACT",
+            "Basic (hidden)",
         ),
         ("$SP identity 0x$KEY", "not the key"),
         ("$SP receipts --url http://me:7c7c7c@$NODE --token $KEY", "no user or password"),

@@ -14,8 +14,9 @@ pub fn parse_secret_toml<T: DeserializeOwned>(text: &str) -> Result<T, String> {
     })
 }
 
-/// Serde says `invalid type: string "VALUE", expected a sequence`.
-fn without_value(message: &str) -> String {
+/// A parser's message without what it has found, which may be a secret. Serde says
+/// `invalid type: string "VALUE", expected a sequence`.
+pub fn without_value(message: &str) -> String {
     let Some(value) = message.find(['"', '`']).filter(|_| message.starts_with("invalid ")) else {
         return message.into();
     };

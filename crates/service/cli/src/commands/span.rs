@@ -175,8 +175,9 @@ impl Spanner {
         {
             tracing::warn!(
                 "circuit {circuit} has {} slots, and each further witness of a span costs more gas: \
-                 register it with --witnesses",
-                info.slots
+                 more take `register --witnesses {}`, and the smallest circuits get fewer even so",
+                info.slots,
+                self.rule.size
             );
         }
         Ok(())
