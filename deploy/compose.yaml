@@ -57,4 +57,37 @@ services:
     stop_grace_period: 1m
     deploy: { replicas: 2 }
 
+  # Settlement, with `--profile settle`. A variable with no value here is taken from your shell.
+  span:
+    <<: *shardproof
+    profiles: [settle]
+    entrypoint: [sh, -euc]
+    command: [exec shardproof span $$OPTIONS]
+    environment:
+      OPTIONS: ${SPAN_OPTIONS:-}
+      SHARDPROOF_URL: http://coordinator:7400
+      SHARDPROOF_TOKEN:
+    init: true
+    restart: unless-stopped
+
+  relay:
+    <<: *shardproof
+    profiles: [settle]
+    entrypoint: [sh, -euc]
+    command: [exec shardproof relay $$OPTIONS]
+    environment:
+      OPTIONS: ${RELAY_OPTIONS:---spans}
+      SHARDPROOF_URL: http://coordinator:7400
+      SHARDPROOF_RELAY_METRICS: 0.0.0.0:7402
+      SHARDPROOF_TOKEN:
+      RPC_URL:
+      SHARDPROOF_CHAIN_ID:
+      PRIVATE_KEY:
+      SHARDPROOF_ROLLUP:
+      SHARDPROOF_REGISTRY:
+      SHARDPROOF_VERIFIER:
+    ports: ["127.0.0.1:7402:7402"]
+    init: true
+    restart: unless-stopped
+
 volumes: { secrets: {}, config: {}, public: {}, data: {} }

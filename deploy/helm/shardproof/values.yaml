@@ -48,3 +48,13 @@ worker:
   threads: 0
   resources: {}
   extraArgs: []
+
+# Settlement: a `span` and a `relay` for each tenant that wants them, under any name. Each entry has
+#   secret     a Secret whose keys become variables: SHARDPROOF_TOKEN, and for a relay RPC_URL and PRIVATE_KEY. Required.
+#   args       its options
+#   configMap  a ConfigMap whose files appear in /srv/shardproof, such as a --verifier-file
+#   resources
+# For example: spans: { prod: { secret: prod-token, args: [--size, "32"] } }
+spans: {}
+# For example: relays: { prod: { secret: prod-relay, args: [--spans, --chain-id, "1", --rollup, "0x..."] } }
+relays: {}

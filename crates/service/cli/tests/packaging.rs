@@ -13,7 +13,10 @@ fn each_way_of_deploying_is_valid_and_its_commands_prove_a_batch() {
     let mut python = Command::new(root.join(".tools/packaging/bin/python"));
     python.arg(root.join("tests/packaging/test_packaging.py")).arg("--verbose");
     python.env("PATH", format!("{}:{}", bin.display(), env::var("PATH").unwrap()));
-    python.envs(["PORT_7400", "PORT_7401"].map(|name| (name, free_port().unwrap().to_string())));
+    python.envs(
+        ["PORT_7400", "PORT_7401", "PORT_7402"]
+            .map(|name| (name, free_port().unwrap().to_string())),
+    );
     let output = python.output().expect("scripts/install/packaging installs its tools");
     let said = String::from_utf8_lossy(&output.stderr);
     assert!(output.status.success(), "{said}");
