@@ -71,6 +71,12 @@ pub trait Metadata: Send + Sync {
         true
     }
 
+    /// If the store's own leader is a slow member, tries to have a quicker one lead, and returns true.
+    /// The one coordinator that `leads` also draws that leadership to the member nearest to it.
+    async fn steer(&self, _leads: bool) -> bool {
+        false
+    }
+
     /// From now on, leaves each election to the other candidates for so long.
     fn defer(&self, _by: Duration) {}
 }

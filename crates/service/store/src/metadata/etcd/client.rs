@@ -2,13 +2,17 @@
 
 use std::time::Duration;
 
-use futures::FutureExt;
+use futures::{FutureExt, future::try_join_all};
 use prost::Message;
+use tokio::time::timeout;
 use tonic::codegen::http::uri::PathAndQuery;
 use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint, Identity};
 use tonic::{Code, Status};
 
-use super::wire::{AlarmCall, Alarms, Compaction, MemberStatus, Op, Outcome, Range, Txn};
+use super::steering::is_too_slow;
+use super::wire::{
+    AlarmCall, Alarms, Compaction, MemberStatus, MoveLeader, Op, Outcome, Range, Txn,
+};
 use crate::members::{Members, Patience};
 use crate::{Error, StoreConfig, config};
 
@@ -17,9 +21,13 @@ const COMPACT: &str = "/etcdserverpb.KV/Compact";
 const DEFRAGMENT: &str = "/etcdserverpb.Maintenance/Defragment";
 const ALARM: &str = "/etcdserverpb.Maintenance/Alarm";
 const STATUS: &str = "/etcdserverpb.Maintenance/Status";
+const MOVE_LEADER: &str = "/etcdserverpb.Maintenance/MoveLeader";
 /// For a read whose result does not matter.
 const ANY_KEY: &str = "shardproof/leader";
 const LONGEST_DEFRAGMENTATION: Duration = Duration::from_secs(60);
+const LONGEST_STEERING: Duration = Duration::from_secs(2);
+/// etcd takes no write until a new leader has caught up, so that may lack only so many entries.
+const MOST_BEHIND: u64 = 200;
 
 /// etcd drops a proposal that meets an election and says so only seconds later, so repeat early.
 const PATIENCE: Patience =
@@ -71,6 +79,27 @@ impl Client {
         self.0.any(PATIENCE, ask).await
     }
 
+    /// The index of the member that leads etcd and the id of a clearly quicker one, if all are well.
+    pub(super) async fn quicker_leader(&self, leads: bool) -> Option<(usize, u64)> {
+        let times = self.0.probe_times();
+        times.iter().find(|&&time| is_too_slow(time, &times, leads))?;
+        let ask = |channel: &Channel| call::<_, MemberStatus>(channel.clone(), STATUS, ());
+        let all =
+            timeout(LONGEST_STEERING, try_join_all(self.1.iter().map(ask))).await.ok()?.ok()?;
+        let leader = all.iter().position(|it| it.header.member == it.leader)?;
+        let (heir, _) = all.iter().zip(&times).min_by_key(|(_, time)| **time)?;
+        let is_abreast = heir.leader == all[leader].leader
+            && heir.raft_index + MOST_BEHIND >= all[leader].raft_index;
+        (is_abreast && is_too_slow(times[leader], &times, leads))
+            .then_some((leader, heir.header.member))
+    }
+
+    pub(super) async fn move_leader(&self, (from, to): (usize, u64)) -> Result<(), Error> {
+        let moved =
+            timeout(LONGEST_STEERING, call(self.1[from].clone(), MOVE_LEADER, MoveLeader { to }));
+        moved.await.map_err(Error::failed)?
+    }
+
     /// Once etcd has reached its quota it takes no write, not even an election's, until its history
     /// is dropped, each member's file is shrunk and its alarm is ended. If it is still full then, it
     /// raises the alarm again.
@@ -82,7 +111,7 @@ impl Client {
             // Each member drops the history by itself. All but the first say that it was done before.
             let compacted = call::<_, ()>(channel.clone(), COMPACT, request.clone());
             let shrunk = compacted.then(|_| call::<(), ()>(channel.clone(), DEFRAGMENT, ()));
-            drop(tokio::time::timeout(LONGEST_DEFRAGMENTATION, shrunk).await);
+            drop(timeout(LONGEST_DEFRAGMENTATION, shrunk).await);
         }
         let ask = |action, member, kind| {
             let request = AlarmCall { action, member, kind };

@@ -9,6 +9,7 @@ mod client;
 mod notices;
 mod raft_index;
 mod release;
+mod steering;
 mod term;
 mod vigil;
 mod wire;
@@ -59,6 +60,9 @@ const TAKE_OVER_AFTER: Duration = Duration::from_secs(2);
 const POLL: Duration = Duration::from_millis(100);
 /// For so long a vacancy is left to the [`HEIR`].
 const HEAD_START: Duration = Duration::from_secs(1);
+/// etcd's leader must have been slow at so many looks in a row.
+const STEERING_LOOKS: u32 = 4;
+const BETWEEN_STEERING_LOOKS: Duration = Duration::from_millis(500);
 
 pub(crate) struct Etcd {
     client: Arc<Client>,
@@ -205,6 +209,19 @@ impl Metadata for Etcd {
 
     async fn bid(&self, name: &str, offer: Vec<u8>) -> Result<(), Error> {
         notices::replace(&self.keys.notice(name), offer, |txn| self.client.txn(txn)).await
+    }
+
+    async fn steer(&self, leads: bool) -> bool {
+        for look in 1.. {
+            let Some(change) = self.client.quicker_leader(leads).await else { return false };
+            if look == STEERING_LOOKS {
+                let moved = self.client.move_leader(change).await;
+                tracing::warn!(?moved, "moving etcd's leadership to a member that answers sooner");
+                break;
+            }
+            sleep(BETWEEN_STEERING_LOOKS).await;
+        }
+        true
     }
 
     fn defer(&self, by: Duration) {
