@@ -6,12 +6,15 @@
 use serde::{Deserialize, Serialize};
 use shardproof_protocol::Address;
 
-use super::{demand::Demand, shares::shares};
+use super::{demand::Demand, shares::AMPLE, shares::shares};
 
 /// A difference of so much of a share is not worth the keys that a moved worker must fetch.
 const TOLERANCE: f64 = 1.0 / 8.0;
 /// Nor is one that a move would only turn round.
 const LEAST_DIFFERENCE: f64 = 1.25;
+/// A cell keeps up if it has so many times the cores that it wants, and half of its share. While all
+/// do, nobody is lent.
+const SLACK: f64 = 1.5;
 
 /// One cell's workers and work.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -85,6 +88,20 @@ pub(super) fn plan(own: usize, musters: &[Option<Muster>], had_a_turn: bool) -> 
 
     let mut plan = Plan { share: fractions[1][us] * totals[1], ..Plan::default() };
     let mut left = Vec::from_iter(led.iter().map(|it| it.workers));
+    let keeps_up = |at: usize| {
+        let Muster { workers, need, demand, .. } = led[at];
+        let owed = (demand.reserved * fleets[0] * f64::from(threads)).min(AMPLE * demand.wanted);
+        let has_half =
+            |count: u32, kind: usize| 2.0 * f64::from(count) >= fractions[kind][at] * fleets[kind];
+        *need != Need::Starved
+            && f64::from(*workers) * f64::from(threads) >= owed.max(SLACK * demand.wanted)
+            && has_half(counts[1][at], 1)
+            && has_half(counts[0][at] + counts[1][at], 0)
+    };
+    // Lending that has begun goes on until the shares are even.
+    if (0..led.len()).all(|at| keeps_up(at) && led[at].passes.is_empty()) {
+        return plan;
+    }
     for kind in [1, 0] {
         let (counts, share) = (&mut counts[kind], |at: usize| fractions[kind][at] * totals[kind]);
         let mut movable = Vec::from_iter(led.iter().map(|it| it.movable[kind]));
@@ -160,6 +177,15 @@ mod tests {
         let moves = plans(&[(6, Busy), (6, Idle), (0, Idle)], false);
         assert_eq!(moves, [vec![2, 2], vec![2, 2], vec![]]);
         assert!(plans(&[(105, Idle), (95, Busy), (100, Busy)], true).concat().is_empty());
+    }
+
+    #[test]
+    fn nobody_is_lent_while_every_cell_keeps_up() {
+        let lent = |wanted| {
+            plan(1, &[muster(0, 300, Busy, wanted), muster(0, 300, Busy, 60.0)], true).lent[1].len()
+        };
+        assert_eq!(lent(190.0), 0);
+        assert!(lent(210.0) > 50);
     }
 
     #[test]

@@ -9,7 +9,7 @@ use super::demand::Demand;
 /// An idle cell keeps so much of an even share, for the first steps of its next job.
 const FLOOR: f64 = 1.0 / 8.0;
 /// With so many times the cores that it wants, a cell's jobs seldom queue.
-const AMPLE: f64 = 2.0;
+pub(super) const AMPLE: f64 = 2.0;
 /// Habits that are far below this many cores count as equal.
 const LEAST_HABIT: f64 = 0.005;
 /// Even a cheap job may have so many chunks.
