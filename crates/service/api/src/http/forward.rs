@@ -2,7 +2,7 @@
 //! coordinator leads them all, so it carries every call, asked or not.
 //!
 //! That takes no election, so a tenant's word is enough. Only if the standby cannot reach the
-//! leader either does it object, and the leader may then [make way](shardproof_coordinator::step_down).
+//! leader either does it object, and the leader may then [make way](shardproof_coordinator::making_way).
 
 use std::{convert::Infallible, sync::Arc, time::Duration};
 

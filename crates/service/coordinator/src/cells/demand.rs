@@ -22,6 +22,8 @@ const CLEARING_S: f64 = 15.0;
 const GROWTH: f64 = 2.5;
 /// A job gains nothing from more cores than would do its work in so many seconds.
 const QUICKEST_S: f64 = 0.2;
+/// A difference in load that places no tenant.
+const NEGLIGIBLE_CORES: f64 = 2.0;
 
 /// All but `tenants` and `reserved` count usual cores.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -36,6 +38,26 @@ pub(super) struct Demand {
     pub tenants: u32,
     /// The share of the whole fleet that its tenants are promised.
     pub reserved: f64,
+}
+
+impl Demand {
+    /// Half of it is of the last minutes, and half of the moment.
+    pub fn load(&self) -> f64 {
+        (self.habit + self.wanted) / 2.0
+    }
+}
+
+/// The cells that get no new tenant: those with no load to show, which have no leader, and those that are
+/// busier than the mean. Of the others the one with the fewest tenants is taken. So tenants that come
+/// together, before any of them has sent a batch, do not all get the same cell.
+pub(super) fn closed_to_newcomers(loads: &[Option<f64>]) -> Vec<u32> {
+    let led = Vec::from_iter(loads.iter().flatten());
+    let most = led.iter().copied().sum::<f64>() / led.len() as f64 + NEGLIGIBLE_CORES;
+    (0..)
+        .zip(loads)
+        .filter(|(_, load)| load.is_none_or(|it| it > most))
+        .map(|(cell, _)| cell)
+        .collect()
 }
 
 /// Follows one term's work.
@@ -97,6 +119,12 @@ mod tests {
     use shardproof_scheduler::Queued;
 
     use super::*;
+
+    #[test]
+    fn a_new_tenant_goes_to_no_cell_that_is_busier_than_the_mean() {
+        assert_eq!(closed_to_newcomers(&[Some(200.0), Some(60.0), None, Some(90.0)]), [0, 2]);
+        assert_eq!(closed_to_newcomers(&[Some(1.5), Some(0.0), Some(0.0)]), [0; 0]);
+    }
 
     #[test]
     fn a_queue_calls_for_more_cores_only_as_far_as_its_cell_keeps_them_busy() {

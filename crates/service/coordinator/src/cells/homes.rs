@@ -18,7 +18,7 @@ use super::demand::{Demand, Gauge};
 use super::plan::{Muster, Need, Plan, plan};
 use super::progress::{Progress, Reading};
 use super::travel::Travel;
-use crate::{Leader, step_down::Vitals};
+use crate::{Leader, making_way::Vitals};
 
 /// A new leader's workers have joined by then, and a starved cell has tried the last that it was fed.
 const SETTLING: Duration = Duration::from_secs(2);

@@ -31,9 +31,10 @@ use tokio::time::{Instant, sleep, timeout};
 use tracing::Instrument;
 
 use self::board::{Posting, Register};
+use self::demand::closed_to_newcomers;
 pub use self::site::{Site, StoreSite, seen_marks_file};
 use crate::records::key;
-use crate::{Leader, Node, Policy, Workshop, ledger::Revoked};
+use crate::{Leader, Node, Policy, Workshop, ledger::Revoked, making_way};
 
 /// Between two looks at something in this process.
 const GLANCE: Duration = Duration::from_millis(10);
@@ -180,12 +181,14 @@ impl Cells {
                 next = self.open_next().await?;
             }
         };
+        let first = self.node(0);
         let until_shutdown = async {
             tokio::select! {
                 biased;
                 () = shutdown.clone() => Ok(()),
                 failed = open_all => failed,
                 never = self.spread() => never,
+                never = making_way::steer(&first), if first.metadata.has_standbys() => never,
                 never = self.watch_reach() => never,
                 never = self.exchange_reminders() => never,
             }
@@ -199,6 +202,7 @@ impl Cells {
             () = node.run(&self.advertise, policy, shutdown) => {}
             never = self.keep_reading(&node) => never,
             never = self.liaise(&node) => never,
+            never = making_way::take_part(&node, &self.advertise) => match never {},
         }
     }
 
@@ -240,8 +244,7 @@ impl Cells {
             if !leader.has_listed_a_cell() && (!is_own || self.settle(&leader, tenant).await?) {
                 return Ok(Some(0));
             }
-            let away =
-                Vec::from_iter((1..self.count()).filter(|&it| self.stillness(it) > PATIENCE));
+            let away = closed_to_newcomers(&self.loads());
             let tenant = tenant.to_owned();
             leader.heard().await;
             let place = move |ledger: &mut crate::ledger::Ledger| match is_own {
@@ -259,6 +262,17 @@ impl Cells {
             patiently(is_ready, || format!("cell {cell} has yet to take the tenant on")).await?;
         }
         Ok(home)
+    }
+
+    /// The cores that each cell's work calls for, or `None` if it has long had no leader.
+    fn loads(&self) -> Vec<Option<f64>> {
+        let load = |cell: u32| {
+            let is_led = cell == 0 || self.stillness(cell) <= PATIENCE;
+            let seats = self.seats();
+            let posting = seats[cell as usize].posting.as_ref();
+            is_led.then(|| posting.map_or(0.0, |it| it.status.muster.demand.load()))
+        };
+        (0..self.count()).map(load).collect()
     }
 
     /// Has a tenant of the only cell stay there, even if it only reads. Returns false if a second

@@ -15,6 +15,7 @@ use tokio::time::{sleep, timeout};
 
 use super::Cells;
 use crate::Node;
+use crate::making_way::{Machine, may_spread};
 use crate::records::{decode, encode};
 
 const PERIOD: Duration = Duration::from_millis(250);
@@ -36,6 +37,8 @@ struct Bid {
     /// How many its gateway hears.
     workers: usize,
     advertise: String,
+    /// Its machine, and its distance from the stores.
+    standing: (Machine, Duration),
 }
 
 impl Cells {
@@ -60,9 +63,8 @@ impl Cells {
             // A bid is taken within two turns.
             let is_refused = vain > VAIN_BIDS && vain % VAIN_BIDS >= 2;
             for node in &nodes {
-                let is_unfit = nodes.len() > 1 && node.has_made_way()
-                    || is_refused
-                    || node.vitals.is_no_relief.load(Relaxed);
+                let is_unfit = nodes.len() > 1 && node.has_made_way() || is_refused;
+                node.vitals.cells_led.store(led.len(), Relaxed);
                 node.metadata.defer(deference(rank, is_unfit, !node.could_lead_at_once()));
             }
             if nodes.len() == 1 || periods % PERIODS_A_BID != 0 {
@@ -77,10 +79,12 @@ impl Cells {
                 && !nodes.iter().any(|node| node.vitals.has_a_handicap())
                 && let Some(node) = heaviest.into_iter().rfind(|node| node.could_lead_at_once())
                 && node.blobs().takes_writes().await
+                && let Some(standing) = node.standing().await
             {
                 let (workers, advertise) =
                     (node.vitals.workers.load(Relaxed), self.advertise().into());
-                let bid = Bid { cells: led.len() as u32, count: periods, workers, advertise };
+                let bid =
+                    Bid { cells: led.len() as u32, count: periods, workers, advertise, standing };
                 drop(timeout(4 * PERIOD, node.metadata.bid(BID, encode(&bid))).await);
             }
             take_a_bid(&led, &mut bids).await;
@@ -109,6 +113,7 @@ async fn take_a_bid(led: &[&Node], known: &mut BTreeMap<u32, Vec<u8>>) {
         if before.get(&node.cell()).is_some_and(|old| *old != bid)
             && let Some(bid) = decode(&bid).ok().filter(is_fair)
             && node.metadata.reaches(&bid.advertise).await
+            && node.standing().await.is_none_or(|own| may_spread(own, bid.standing))
         {
             chosen = Some((node, bid.advertise));
         }
@@ -148,7 +153,13 @@ mod tests {
         let (node, mut known) = (Node::new(metadata, shop), BTreeMap::new());
         let mut wins = async |count: u64| {
             let (leader, advertise) = (node.elected().await, count.to_string());
-            let bid = Bid { cells: 0, count, workers: 0, advertise };
+            let bid = Bid {
+                cells: 0,
+                count,
+                workers: 0,
+                advertise,
+                standing: (Machine::AMPLE, Duration::ZERO),
+            };
             leader.shop.archive.term().unwrap().post(BID, encode(&bid)).await.unwrap();
             // It counts as two cells, so the bid is fair.
             take_a_bid(&[&node, &node], &mut known).await;

@@ -12,7 +12,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 
 use super::{Counter, Gateway, GatewayConfig, Reports, Shared, Term};
-use crate::{Cells, Leader, Node, Session, ledger::Revoked, payroll::Payroll, relief};
+use crate::{Cells, Leader, Node, Session, ledger::Revoked, payroll::Payroll};
 
 const POLL: Duration = Duration::from_millis(10);
 /// A worker that waits sends a ping every two seconds. A cut connection stays open for much longer.
@@ -66,7 +66,7 @@ async fn follow(shared: &Shared, cells: &Cells, node: &Node, announce: Announce)
         }
     };
     let terms = announce_terms(shared, cells, node, announce);
-    futures::future::join3(terms, relief::take_part(node), count_workers).await.2
+    futures::future::join(terms, count_workers).await.0
 }
 
 async fn announce_terms(

@@ -234,7 +234,7 @@ impl Blobs {
     }
 
     /// The same store. Its listings wait for no node that lags, and may lack an unconfirmed blob.
-    pub(crate) fn without_laggards(&self) -> Self {
+    pub fn without_laggards(&self) -> Self {
         Self { quorum: Quorum::Quick, ..self.clone() }
     }
 

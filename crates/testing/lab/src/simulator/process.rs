@@ -15,7 +15,7 @@ use rand_chacha::ChaCha8Rng;
 use shardproof_api::intake::{Intake, IntakeConfig};
 use shardproof_coordinator::cells::{Cells, Site};
 use shardproof_coordinator::host::{Host, Work};
-use shardproof_coordinator::{Node, Workshop, relief};
+use shardproof_coordinator::{Node, Workshop};
 use shardproof_protocol::Identity;
 use shardproof_store::{Blobs, Error, MAX_WRITES, Metadata};
 use tokio::runtime::{Builder, Runtime};
@@ -117,13 +117,10 @@ impl Host for Machine {
 /// In the order of the cells.
 type Intakes = Arc<Mutex<Vec<Arc<Intake>>>>;
 
-/// Does in each cell what the API and the gateway do.
+/// Does in each cell what the API does.
 async fn serve_cells(cells: Cells, intakes: Intakes) {
-    let relieve = |node: Node| tokio::spawn(async move { relief::take_part(&node).await });
-    relieve(cells.opened(0).await);
     for cell in 1.. {
         let node = cells.opened(cell).await;
-        relieve(node.clone());
         let mut intakes = intakes.lock().expect("no holder panics");
         let intake = Arc::new(intakes[0].beside(node));
         intakes.push(intake.clone());

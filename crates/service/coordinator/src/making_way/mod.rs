@@ -1,0 +1,181 @@
+//! A leader makes way for a standby that would serve its cell clearly better, and for no other.
+//!
+//! It may be late, for want of CPU or because its stores are far. Or it may be unable to serve at all.
+//! It then posts a *plea* twice a second, with its condition. A standby measures its own, and makes an
+//! *offer* if the rule has held at every plea for a while. The leader names that one as its heir.
+
+mod gauges;
+mod machine;
+mod rule;
+#[cfg(test)]
+mod tests;
+mod vitals;
+
+use std::convert::Infallible;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use futures::future::{Either, select};
+use futures::{Stream, StreamExt};
+use serde::{Deserialize, Serialize};
+use shardproof_store::{HEIR, Metadata, Term};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep};
+
+pub(crate) use self::machine::Machine;
+pub(crate) use self::rule::may_spread;
+use self::rule::{PATIENCE, Plight, Standby};
+pub use self::vitals::Vitals;
+use crate::Node;
+use crate::records::{decode, encode};
+
+/// Format 9 had other notices under the names `plea` and `offer`.
+const PLEA: &str = "plight";
+const OFFER: &str = "relief";
+const PERIOD: Duration = Duration::from_millis(500);
+/// An offer stands for so many further pleas.
+const OFFER_LIFE: u64 = 4;
+/// Each move of the store's leadership may hold up a commit for a quarter of a second.
+const AFTER_STEERING: Duration = Duration::from_secs(15);
+
+#[derive(Serialize, Deserialize)]
+struct Plea {
+    number: Number,
+    /// The last count at which the leader was well.
+    since: u64,
+    plight: Plight,
+}
+
+/// The epoch and a count.
+type Number = (u64, u64);
+
+#[derive(Serialize, Deserialize)]
+struct Offer {
+    /// The plea that it answers.
+    to: Number,
+    advertise: String,
+}
+
+/// Plays the node's part, as leader and as standby.
+pub(crate) async fn take_part(node: &Node, advertise: &str) -> Infallible {
+    let Node { metadata, vitals, .. } = node;
+    if !metadata.has_standbys() {
+        return std::future::pending().await;
+    }
+    loop {
+        let leader = tokio::select! {
+            biased;
+            leader = node.elected() => leader,
+            never = answer(&**metadata, vitals, advertise, |it| gauges::standby(node, it)) => return never,
+        };
+        let term = leader.shop.archive.term().expect("a leader has a term");
+        let is_unreached = watch::Sender::new(false);
+        let make_way = async {
+            let plights = gauges::plights(node, &leader, &is_unreached);
+            let plights = plights.inspect(|it| vitals.lacks_cpu.store(it.lacks_cpu(), Relaxed));
+            if let Some((plight, heir)) = plead(term, &**metadata, plights).await {
+                tracing::warn!(heir, ?plight, "a standby has offered to take over");
+                vitals.made_way.note();
+                if plight.is_unreached {
+                    vitals.unreached.note();
+                }
+                drop(term.post(HEIR, heir.into()).await);
+                vitals.relieved.notify_waiters();
+            }
+            std::future::pending().await
+        };
+        tokio::select! {
+            biased;
+            () = node.deposed(&leader) => {}
+            () = make_way => {}
+            never = gauges::hear_objections(node, &is_unreached) => never,
+        }
+    }
+}
+
+/// For the node of cell 0: keeps the leadership of the metadata store on a quick member.
+pub(crate) async fn steer(node: &Node) -> ! {
+    loop {
+        let has_moved = node.metadata.steer(node.leader().is_ok()).await;
+        sleep(if has_moved { AFTER_STEERING } else { PERIOD }).await;
+    }
+}
+
+/// Returns the plight and the heir, once the leader has an offer. `None` if the plights end first.
+async fn plead(
+    term: &dyn Term,
+    metadata: &dyn Metadata,
+    plights: impl Stream<Item = Plight>,
+) -> Option<(Plight, String)> {
+    let (mut plights, mut count, mut since) = (std::pin::pin!(plights), 0u64, 0);
+    let mut plight = plights.next().await?;
+    loop {
+        count += 1;
+        since = if plight.is_serious() { since } else { count };
+        let offer = async {
+            plight.is_serious().then_some(())?;
+            let plea =
+                term.post(PLEA, encode(&Plea { number: (term.epoch(), count), since, plight }));
+            decode::<Offer>(&tokio::join!(plea, metadata.notice(OFFER)).1.ok()?).ok()
+        };
+        // A leader whose stores are far must not measure and post in turn.
+        let mut next = plights.next();
+        let (offer, measured) = match select(std::pin::pin!(offer), &mut next).await {
+            Either::Left((offer, _)) => (offer, None),
+            Either::Right((measured, offer)) => (offer.await, Some(measured)),
+        };
+        if let Some(Offer { to: (epoch, to), advertise }) = offer
+            && epoch == term.epoch()
+            && count.abs_diff(to) <= OFFER_LIFE
+        {
+            return Some((plight, advertise));
+        }
+        plight = match measured {
+            Some(measured) => measured?,
+            None => next.await?,
+        };
+    }
+}
+
+/// Answers each new plea. `measure` gives `None` if this standby could not lead at all.
+async fn answer<F: Future<Output = Option<Standby>>>(
+    metadata: &dyn Metadata,
+    vitals: &Vitals,
+    advertise: &str,
+    measure: impl Fn(Plight) -> F,
+) -> Infallible {
+    let (mut known, mut heard, mut streak) = (None, Instant::now(), Streak::default());
+    loop {
+        if heard.elapsed() > PATIENCE {
+            vitals.hears_pleas.store(false, Relaxed);
+        }
+        sleep(if vitals.hears_pleas.load(Relaxed) { PERIOD / 4 } else { 2 * PERIOD }).await;
+        let Ok(notice) = metadata.notice(PLEA).await else { continue };
+        // The first that it reads may be of any age.
+        let is_new = known.replace(notice.clone()).is_some_and(|known| known != notice);
+        let Some(plea) = decode::<Plea>(&notice).ok().filter(|_| is_new) else { continue };
+        vitals.hears_pleas.store(true, Relaxed);
+        heard = Instant::now();
+        let own = measure(plea.plight).await;
+        let patience = own.and_then(|it| it.relieves(&plea.plight));
+        tracing::debug!(?plea.plight, ?own, ?patience, "the leader pleads");
+        if streak.has_lasted(&plea, heard, patience) {
+            let offer = Offer { to: plea.number, advertise: advertise.into() };
+            drop(metadata.bid(OFFER, encode(&offer)).await);
+        }
+    }
+}
+
+/// The pleas in a row at which a standby was the better.
+#[derive(Default)]
+struct Streak(Option<(Instant, Number)>);
+
+impl Streak {
+    /// Takes in a plea, and what the rule says of it. The leader's trouble must have had no break.
+    fn has_lasted(&mut self, plea: &Plea, now: Instant, patience: Option<Duration>) -> bool {
+        let goes_on = |(_, trouble): &(Instant, Number)| *trouble == (plea.number.0, plea.since);
+        let began = self.0.take().filter(goes_on).map_or(now, |(began, _)| began);
+        self.0 = patience.map(|_| (began, (plea.number.0, plea.since)));
+        patience.is_some_and(|patience| now - began >= patience)
+    }
+}
