@@ -58,6 +58,15 @@ async fn every_batch_is_proved_through_each_kind_of_outage() {
 }
 
 #[tokio::test]
+async fn across_regions_every_batch_is_proved_while_the_leaders_region_is_lost() {
+    let mut tapes = Scratch::new();
+    tapes.await_room_for_stores().await;
+    // The region is still lost when the batches' deadlines pass.
+    let report = taped(tapes.path(), "--rate 1 --even --regions-ms 45 --outages lose-region@4+600");
+    assert_eq!(report["faults"]["region_lost"], 1, "{report}");
+}
+
+#[tokio::test]
 async fn tenants_share_a_tape_on_three_cells_and_every_figure_is_there() {
     let mut tapes = Scratch::new();
     tapes.await_room_for_stores().await;

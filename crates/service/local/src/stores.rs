@@ -2,7 +2,7 @@
 //!
 //! Members run under the scripts in `deploy/`, so what is tested here is what an operator runs.
 
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
@@ -14,6 +14,7 @@ use shardproof_store::{Secret, StoreConfig};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep};
 
+use crate::cluster::Link;
 use crate::files::{self, SECRET};
 use crate::process::{Launch, Process, await_release, free_port};
 
@@ -21,6 +22,8 @@ const ETCD_MEMBER: &str = include_str!("../../../../deploy/etcd-member");
 const GARAGE_NODE: &str = include_str!("../../../../deploy/garage-node");
 const MEMBERS: usize = 3;
 const START_WITHIN: Duration = Duration::from_secs(120);
+/// Where members in separate regions really listen. Links stand in for them at their addresses.
+const BEHIND_LINKS: Ipv4Addr = Ipv4Addr::new(127, 0, 0, 2);
 
 /// Dropping it kills every member.
 pub struct Stores {
@@ -29,6 +32,7 @@ pub struct Stores {
     /// The nodes of the blob store.
     pub garage: Vec<Member>,
     config: StoreConfig,
+    between_regions: Vec<Link>,
 }
 
 /// PEM files for etcd. The certificate must serve 127.0.0.1, and be good for clients too.
@@ -49,6 +53,16 @@ impl Stores {
 
     /// Starts them, with TLS for etcd if that is given.
     pub async fn start_with(dir: &Path, tls: Option<EtcdTls>) -> Result<Self> {
+        Self::launch(dir, tls, None).await
+    }
+
+    /// Starts the members of each index in a region of their own, if a round trip between regions is
+    /// given. Only Linux has the second loopback address that this takes.
+    pub async fn start_apart(dir: &Path, round_trip: Option<Duration>) -> Result<Self> {
+        Self::launch(dir, None, round_trip).await
+    }
+
+    async fn launch(dir: &Path, tls: Option<EtcdTls>, apart: Option<Duration>) -> Result<Self> {
         fs::DirBuilder::new().recursive(true).mode(0o700).create(dir)?;
         let dir = &dir.canonicalize()?;
         let scheme = if tls.is_some() { "https" } else { "http" };
@@ -63,12 +77,22 @@ impl Stores {
         }
         let mut env = environment(&config);
         env.push(("GARAGE_RPC_SECRET", secret("rpc.secret")?));
+        for name in ["SHARDPROOF_ETCD_LISTEN", "SHARDPROOF_S3_LISTEN"] {
+            env.extend(apart.map(|_| (name, BEHIND_LINKS.to_string())));
+        }
 
         let etcd = cluster(dir, "etcd", ETCD_MEMBER, &env)?;
         let garage = cluster(dir, "garage", GARAGE_NODE, &env)?;
         config.etcd = etcd.iter().map(|m| format!("{scheme}://{}", m.address())).collect();
         config.s3 = garage.iter().map(|m| format!("http://{}", m.address())).collect();
-        let stores = Self { etcd, garage, config };
+        let mut between_regions = Vec::new();
+        for (member, round_trip) in etcd.iter().chain(&garage).filter_map(|it| Some((it, apart?))) {
+            let first = member.address().parse::<SocketAddr>()?.port();
+            for port in [first, first + 1] {
+                between_regions.push(Link::standing_in(BEHIND_LINKS, port, round_trip)?);
+            }
+        }
+        let stores = Self { etcd, garage, config, between_regions };
         stores.ready().await?;
         for name in ["etcd", "garage"].map(|name| founding(dir, name)) {
             if name.exists() {
@@ -87,6 +111,18 @@ impl Stores {
     /// The same, as environment variables for a coordinator process.
     pub fn environment(&self) -> Vec<(&'static str, String)> {
         environment(&self.config)
+    }
+
+    /// The same for the coordinator with this number. If there are regions, they take turns.
+    pub fn environment_of(&self, coordinator: usize) -> Vec<(&'static str, String)> {
+        let mut config = self.config();
+        if !self.between_regions.is_empty() {
+            for urls in [&mut config.etcd, &mut config.s3] {
+                let own = &mut urls[coordinator % MEMBERS];
+                *own = own.replace("127.0.0.1", &BEHIND_LINKS.to_string());
+            }
+        }
+        environment(&config)
     }
 
     /// Settings that reach only the etcd member and the Garage node of one index. That node is named

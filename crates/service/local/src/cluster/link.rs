@@ -4,7 +4,7 @@
 //! It uses threads, because the runtime's timers round up to whole milliseconds.
 
 use std::io::{self, Read, Write};
-use std::net::{Shutdown, TcpListener, TcpStream};
+use std::net::{Ipv4Addr, Shutdown, TcpListener, TcpStream};
 use std::sync::mpsc::sync_channel;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, Weak};
 use std::thread;
@@ -91,6 +91,7 @@ impl Interface {
 /// Where a connection goes, and what it passes on the way.
 #[derive(Clone)]
 pub(super) struct Route {
+    host: Ipv4Addr,
     port: u16,
     round_trip: Duration,
     /// The sender's and the receiver's, if they are separate machines.
@@ -100,7 +101,7 @@ pub(super) struct Route {
 impl Route {
     pub fn between(from: &Arc<Interface>, to: &Arc<Interface>, port: u16) -> Self {
         let round_trip = from.round_trip + to.round_trip;
-        Self { port, round_trip, ends: Some([from.clone(), to.clone()]) }
+        Self { host: Ipv4Addr::LOCALHOST, port, round_trip, ends: Some([from.clone(), to.clone()]) }
     }
 
     fn reversed(&self) -> Self {
@@ -129,14 +130,27 @@ pub struct Link {
 impl Link {
     /// Listens on a free port, and passes each connection on to the target.
     pub fn to(target_port: u16, round_trip: Duration) -> io::Result<Self> {
-        Self::routing(move |_| Ok(Route { port: target_port, round_trip, ends: None }))
+        let route = Route { host: Ipv4Addr::LOCALHOST, port: target_port, round_trip, ends: None };
+        Self::routing(move |_| Ok(route.clone()))
+    }
+
+    /// Listens on this port, and passes each connection on to the same port of another loopback address.
+    pub(crate) fn standing_in(host: Ipv4Addr, port: u16, round_trip: Duration) -> io::Result<Self> {
+        Self::on(port, move |_| Ok(Route { host, port, round_trip, ends: None }))
     }
 
     /// A link that chooses a route for each connection.
     pub(super) fn routing(
         router: impl Fn(&TcpStream) -> io::Result<Route> + Send + Sync + 'static,
     ) -> io::Result<Self> {
-        let listener = TcpListener::bind(("127.0.0.1", 0))?;
+        Self::on(0, router)
+    }
+
+    fn on(
+        port: u16,
+        router: impl Fn(&TcpStream) -> io::Result<Route> + Send + Sync + 'static,
+    ) -> io::Result<Self> {
+        let listener = TcpListener::bind(("127.0.0.1", port))?;
         let port = listener.local_addr()?.port();
         let open = Arc::new(());
         let still_open = Arc::downgrade(&open);
@@ -183,7 +197,7 @@ fn accept(listener: &TcpListener, router: Arc<Router>, gate: &Arc<Gate>, open: &
         // Connecting to a frozen target can block, and must not hold up the others.
         thread::spawn(move || {
             let route = router(&near)?;
-            let far = Arc::new(TcpStream::connect(("127.0.0.1", route.port))?);
+            let far = Arc::new(TcpStream::connect((route.host, route.port))?);
             if route.ends.is_some() {
                 // TCP's handshake.
                 thread::sleep(route.round_trip);

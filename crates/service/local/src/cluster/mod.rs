@@ -55,6 +55,9 @@ pub struct ClusterConfig {
     pub link_delay: Duration,
     /// Added to every round trip to S3.
     pub bucket_delay: Duration,
+    /// The round trip between three regions, each with a coordinator and a member of each store. It
+    /// goes with no other delay, topology or cut.
+    pub regions: Option<Duration>,
     // It lets a test partition a coordinator. Off, since every byte then passes a proxy, at a cost
     // that was not measured. Turn it on for tests of cuts. See journal/coordinator.md.
     /// Gives each coordinator links of its own to workers and stores, so that it can be cut off.
@@ -85,6 +88,7 @@ impl ClusterConfig {
             worker_flags: Vec::new(),
             link_delay: Duration::ZERO,
             bucket_delay: Duration::ZERO,
+            regions: None,
             cuttable: false,
             cuttable_api: false,
             topology: None,
@@ -163,7 +167,7 @@ impl Cluster {
         }
         let stores = match plan.coordinators {
             1 => None,
-            _ => Some(Stores::start(&plan.dir.join("stores")).await?),
+            _ => Some(Stores::start_apart(&plan.dir.join("stores"), plan.regions).await?),
         };
         let mut store_env = stores.as_ref().map(Stores::environment).unwrap_or_default();
         store_env.retain(|(name, _)| plan.store_variables.iter().all(|(other, _)| other != name));
@@ -181,8 +185,11 @@ impl Cluster {
                 None => Link::to(port, plan.bucket_delay),
             })?;
         }
-        let start =
-            |number| Coordinator::start(&plan, number, &credentials, &store_env, network.as_ref());
+        let start = |number| {
+            let own = plan.regions.and(stores.as_ref()).map(|it| it.environment_of(number));
+            let store_env = own.as_ref().unwrap_or(&store_env);
+            Coordinator::start(&plan, number, &credentials, store_env, network.as_ref())
+        };
         let coordinators = (0..plan.coordinators).map(start).collect::<Result<Vec<_>>>()?;
 
         let gateways = match network {

@@ -71,6 +71,7 @@ impl Local {
         plan.worker_flags.extend(asked.worker_flags.clone());
         plan.link_delay = Duration::from_secs_f64(asked.link_delay_ms.unwrap_or(0.0) / 1e3);
         plan.bucket_delay = Duration::from_secs_f64(asked.bucket_delay_ms.unwrap_or(0.0) / 1e3);
+        plan.regions = asked.regions_ms.map(|ms| Duration::from_secs_f64(ms / 1e3));
         plan.topology = (asked.network == Network::Internet)
             .then(|| topology(options.seats(), asked.hive.unwrap_or(1)));
 

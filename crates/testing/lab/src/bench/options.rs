@@ -235,6 +235,9 @@ pub struct ClusterOptions {
     /// Milliseconds added to each round trip to S3. The coordinators are then 3 by default.
     #[arg(long, value_parser = positive)]
     pub bucket_delay_ms: Option<f64>,
+    /// Put the coordinators and the stores' members in three regions, so many milliseconds apart.
+    #[arg(long, value_parser = positive, conflicts_with_all = ["bucket_delay_ms", "seaweedfs"])]
+    pub regions_ms: Option<f64>,
     /// Run up to so many workers in each process. They have one speed and one distance.
     #[arg(long, value_name = "WORKERS", value_parser = size::parse::<usize>)]
     pub hive: Option<usize>,
@@ -243,7 +246,7 @@ pub struct ClusterOptions {
     #[arg(long, requires = "hive", value_parser = clap::value_parser!(u32).range(1..))]
     pub lifetime_s: Option<u32>,
     /// `target` for the target's three faults, or a list like kill-leader@30+10,kill-store@60, in
-    /// seconds. The other kinds are stop-leader, freeze-leader and starve-leader.
+    /// seconds. The other kinds are stop-leader, freeze-leader, starve-leader and lose-region.
     #[arg(long, value_name = "KIND@AT+FOR,...", conflicts_with = "kill_leader_at_s")]
     pub outages: Option<Outages>,
     /// Kill the leader so many seconds into the timed jobs, and start it again.
@@ -306,7 +309,11 @@ impl Options {
         use Scenario::*;
         ensure!(
             self.coordinators() > 1 || !self.needs_group(),
-            "failover, --bucket-delay-ms and killing a store's member need several coordinators"
+            "failover, --bucket-delay-ms, --regions-ms and outages of a store need several coordinators"
+        );
+        ensure!(
+            self.cluster.regions_ms.is_none() || self.cluster.network == Network::Loopback,
+            "--regions-ms needs --network loopback"
         );
         ensure!(
             self.load.rate.is_some() || !matches!(self.cluster.outages, Some(Outages::Target)),
@@ -372,7 +379,8 @@ impl Options {
     fn needs_group(&self) -> bool {
         self.scenario == Scenario::Failover
             || self.cluster.bucket_delay_ms.is_some()
-            || self.outages().iter().any(|it| it.kind == Kind::KillStore)
+            || self.outages().iter().any(|it| matches!(it.kind, Kind::KillStore | Kind::LoseRegion))
+            || self.cluster.regions_ms.is_some()
     }
 
     pub(super) fn outages(&self) -> Vec<Outage> {

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::ValueEnum;
+use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
@@ -34,6 +35,8 @@ pub enum Kind {
     StarveLeader,
     /// The member that leads etcd, and the Garage node beside it.
     KillStore,
+    /// The leader and the members of its region fall silent.
+    LoseRegion,
 }
 
 /// Times are in seconds, from the start of the timed jobs.
@@ -105,13 +108,16 @@ impl Outage {
             Kind::FreezeLeader => "leader_frozen",
             Kind::StarveLeader => "leader_throttled",
             Kind::KillStore => "store_killed",
+            Kind::LoseRegion => "region_lost",
         }
     }
 
     /// Strikes now, and returns once it is over. A starved leader is frozen for this `share` of the time.
     pub async fn strike(&self, cluster: &Cluster, operator: &Observer, share: f64) -> Result<()> {
         let length = Duration::try_from_secs_f64(self.for_s)?;
-        let leader = &cluster.coordinators[operator.leader_in_turn(0).await?].process;
+        let place = operator.leader_in_turn(0).await?;
+        let leader = &cluster.coordinators[place].process;
+        let stores = || cluster.stores.as_ref().context("one coordinator has no etcd");
         tracing::info!("{self}");
         match self.kind {
             Kind::KillLeader => {
@@ -136,10 +142,15 @@ impl Outage {
                 }
             }
             Kind::KillStore => {
-                let stores = cluster.stores.as_ref().context("one coordinator has no etcd")?;
+                let stores = stores()?;
                 let member = leading_member(stores).await;
                 stores.etcd[member].kill();
                 stores.garage[member].kill();
+            }
+            Kind::LoseRegion => {
+                let Stores { etcd, garage, .. } = stores()?;
+                let [etcd, garage] = [etcd, garage].map(|all| all[place % all.len()].process());
+                join_all([leader, &etcd, &garage].map(|it| Frozen::keep(it, length))).await;
             }
         }
         Ok(())
