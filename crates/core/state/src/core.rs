@@ -188,6 +188,11 @@ impl Core {
         self
     }
 
+    /// The next call reached this leader at that time, and has waited for the core since.
+    pub fn heard_at(&mut self, time: Time) {
+        self.fleet.scheduler.heard_at(time);
+    }
+
     /// Calls the ledger, and carries out all that follows from that.
     pub fn ledger<T>(&mut self, call: impl FnOnce(&mut Ledger) -> T) -> T {
         self.ledger.set_short_of_workers(self.fleet.scheduler.is_short_of_workers());

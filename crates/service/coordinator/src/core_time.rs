@@ -30,13 +30,23 @@ pub struct CoreTime {
     pub steps: u64,
     /// How many of them took over 50 ms.
     pub long_steps: u64,
+    /// How many reports of workers and calls of the API it has taken.
+    pub calls: u64,
+    /// How long they have waited together for the steps that took them.
+    pub waited: Duration,
     step_began: Instant,
     part_began: Instant,
 }
 
 impl CoreTime {
     pub(crate) fn new(now: Instant) -> Self {
-        Self { parts: <_>::default(), steps: 0, long_steps: 0, step_began: now, part_began: now }
+        let (parts, steps, long_steps, calls, waited) = Default::default();
+        Self { parts, steps, long_steps, calls, waited, step_began: now, part_began: now }
+    }
+
+    pub(crate) fn take_call(&mut self, posted: Instant) {
+        self.calls += 1;
+        self.waited += self.step_began - posted;
     }
 
     pub(crate) fn begin_step(&mut self, now: Instant) {

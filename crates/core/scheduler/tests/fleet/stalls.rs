@@ -2,7 +2,7 @@
 
 use shardproof_scheduler::{MILLISECOND, SECOND, Time, Tuning};
 
-use crate::rig::{Habit, Rig};
+use crate::rig::{HEAVY, Habit, Rig, address};
 
 /// Its orders leave only afterwards.
 fn stand_still(rig: &mut Rig, time: Time) {
@@ -31,4 +31,24 @@ fn one_that_keeps_standing_still_gets_past_a_worker_who_sits() {
         rig.now += SECOND;
     }
     assert!(rig.jobs.is_empty());
+}
+
+#[test]
+fn the_time_that_an_answer_waits_in_its_queue_is_not_the_workers() {
+    let mut rig = Rig::warm(Tuning::default(), 1, 1);
+    for batch in 0..20 {
+        let request = rig.submit("north", batch).request(0);
+        rig.wait(MILLISECOND);
+        let (.., ready) = rig.hand(0).queue.remove(0);
+        rig.now = ready + HEAVY + 150 * MILLISECOND;
+        rig.scheduler.at(rig.now).heard_at(ready + HEAVY).answered(address(0), request).unwrap();
+        rig.jobs.clear();
+        rig.wait(MILLISECOND);
+    }
+    let expected = |rig: &mut Rig| {
+        rig.submit("north", 20);
+        rig.wait(MILLISECOND);
+        rig.scheduler.outlook().tenants[0].job
+    };
+    assert_eq!(expected(&mut rig), expected(&mut Rig::warm(Tuning::default(), 1, 1)));
 }
