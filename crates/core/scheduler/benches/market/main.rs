@@ -8,7 +8,7 @@ mod scenes;
 mod store;
 mod world;
 
-use self::scenes::{Cell, SCENES, Scene};
+use self::scenes::{Cell, SCENES, Scene, Trouble};
 use self::world::World;
 
 fn main() {
@@ -25,7 +25,7 @@ fn main() {
             tally.latencies.get(place).map_or(f64::NAN, |&it| it as f64 / 1e6)
         };
         println!(
-            "{:14} {:5.2} jobs/s, median {:5.1} s, 99% {:5.1} s, {:4.1}% busy, {:4.1}% hedged; \
+            "{:14} {:5.2} jobs/s, median {:5.2} s, 99% {:5.2} s, {:4.1}% busy, {:4.1}% hedged; \
              a job: {:5.1} MB of keys, {:6.1} ms of scheduling, its end {:2.0}% off",
             scene.name,
             jobs * 1e6 / span,
@@ -37,5 +37,16 @@ fn main() {
             tally.scheduling.as_secs_f64() * 1e3 / jobs,
             100.0 * tally.errors.get(tally.errors.len() / 2).unwrap_or(&f64::NAN),
         );
+        if scene.leader.is_some() {
+            let [first, middle, last] = tally.barriers.map(|it| it as f64 / 1e3 / jobs);
+            println!(
+                "{:14} barriers {first:4.0} + {middle:4.0} + {last:4.0} ms; the core thread {:4.1} ms \
+                 and {:5.0} units a job; at most {} jobs at once",
+                "",
+                tally.leading as f64 / 1e3 / jobs,
+                tally.work as f64 / jobs,
+                tally.most_running,
+            );
+        }
     }
 }

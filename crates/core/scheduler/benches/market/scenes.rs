@@ -26,6 +26,10 @@ pub struct Scene {
     pub cell: Option<Cell>,
     /// The cell's jobs are those of the target's last run, with so many times each circuit's chunks.
     pub fineness: Option<[u64; 3]>,
+    /// Without one, the leader's core thread takes no time.
+    pub leader: Option<Leader>,
+    /// As in the taped load, workers have one speed, and only its own link limits a worker's downloads.
+    pub is_taped: bool,
     /// Its second half is measured.
     pub length: Time,
 }
@@ -40,6 +44,23 @@ pub struct Cell {
     pub lending_gap: Time,
 }
 
+/// One whose barriers wait for no bucket.
+#[derive(Clone, Copy)]
+pub struct Leader {
+    /// Of its core thread.
+    pub slowness: f64,
+    pub trouble: Trouble,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Trouble {
+    None,
+    /// A quarter of all answers are late by up to so much.
+    Hiccups(Time),
+    /// The leader stands still for the last 5 s of the first half.
+    Stall,
+}
+
 const LONE: Scene = Scene {
     name: "lone-128",
     workers: 128,
@@ -52,6 +73,8 @@ const LONE: Scene = Scene {
     is_stacked: false,
     cell: None,
     fineness: None,
+    leader: None,
+    is_taped: false,
     length: 240 * SECOND,
 };
 const BACKLOG: Scene = Scene { name: "backlog-128", tenants: 8, in_flight: 32, ..LONE };
@@ -87,7 +110,25 @@ const TAIL: Scene = Scene {
     length: 600 * SECOND,
     ..CELL
 };
-pub const SCENES: [Scene; 30] = [
+const WHOLE: Scene = Scene {
+    name: "whole-1000",
+    workers: 1000,
+    tenants: 64,
+    rate: 15.0,
+    cell: Some(Cell { warm: 1.0, pause: 0, lending_gap: 3600 * SECOND }),
+    leader: leader(1.0, Trouble::None),
+    length: 400 * SECOND,
+    ..TAIL
+};
+const TAPED: Scene =
+    Scene { name: "taped-1000", circuits: 1, is_taped: true, length: 50 * SECOND, ..WHOLE };
+const THIRD: Scene = Scene { name: "third-333", workers: 333, tenants: 22, rate: 5.0, ..WHOLE };
+
+const fn leader(slowness: f64, trouble: Trouble) -> Option<Leader> {
+    Some(Leader { slowness, trouble })
+}
+
+pub const SCENES: [Scene; 39] = [
     LONE,
     BACKLOG,
     Scene { name: "faults-128", in_flight: 0, rate: 0.55, fault_gap: Some(4 * SECOND), ..BACKLOG },
@@ -130,4 +171,13 @@ pub const SCENES: [Scene; 30] = [
     Scene { name: "tail-156-252", fineness: Some([4; 3]), ..TAIL },
     Scene { name: "tail-large", workers: 260, rate: 4.0, ..TAIL },
     Scene { name: "tail-busy", rate: 4.0, ..TAIL },
+    WHOLE,
+    THIRD,
+    TAPED,
+    Scene { name: "taped-333", workers: 333, tenants: 22, rate: 5.0, ..TAPED },
+    Scene { name: "taped-busy", rate: 25.0, ..TAPED },
+    Scene { name: "late-workers", leader: leader(1.5, Trouble::Hiccups(SECOND / 2)), ..TAPED },
+    Scene { name: "late-leader", leader: leader(3.0, Trouble::None), ..TAPED },
+    Scene { name: "late-doubled", rate: 30.0, leader: leader(3.0, Trouble::None), ..TAPED },
+    Scene { name: "late-stalled", rate: 12.0, leader: leader(3.0, Trouble::Stall), ..TAPED },
 ];

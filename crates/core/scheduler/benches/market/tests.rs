@@ -9,7 +9,7 @@ mod world;
 
 use shardproof_scheduler::SECOND;
 
-use self::scenes::{Cell, SCENES, Scene};
+use self::scenes::{Cell, SCENES, Scene, Trouble};
 use self::world::{Tally, World};
 
 fn play(name: &str, seed: u8) -> (Scene, Tally) {

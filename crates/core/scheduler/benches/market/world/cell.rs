@@ -28,6 +28,8 @@ pub const STORE_BYTES_PER_S: u64 = 180_000_000;
 /// A straggler holds each answer back for so long.
 pub const STRAGGLE: Time = 2 * SECOND;
 const SPELL: Time = 10 * SECOND;
+/// Combining a barrier's answers and committing them, with no wait for the bucket.
+const COMMIT: Time = 15 * MILLISECOND;
 const LIFE: Time = 1000 * SECOND;
 /// With a thousand downloads beside it, a mark then takes the half second that was measured.
 const MARK_BYTES: u64 = 128 << 10;
@@ -63,6 +65,9 @@ impl World {
 
     /// From a barrier's last answer until the next is asked.
     pub(super) fn gap(&self) -> Time {
+        if self.scene.leader.is_some() {
+            return COMMIT;
+        }
         self.scene.fineness.map_or(50 * MILLISECOND, |_| target::GAP)
             + self.store.time_for(MARK_BYTES)
     }

@@ -1,6 +1,7 @@
 //! Jobs, machines and the store, around one scheduler.
 
 mod cell;
+mod leader;
 mod target;
 
 use std::{
@@ -17,7 +18,7 @@ use shardproof_scheduler::{
     Standing, Step, Time, Tuning, Usage, Workload,
 };
 
-use self::target::Cut;
+use self::{leader::Thread, target::Cut};
 use crate::{
     Scene,
     machine::{Machine, Task},
@@ -48,6 +49,8 @@ const FETCHES_AT_ONCE: usize = 3;
 const SLICE_BYTES: u64 = 1 << 20;
 /// One core then takes 0.36 s for a chunk, as was measured for `payments`.
 const STACKED_SPEED: f64 = 0.83;
+/// A batch then takes 26 core-seconds.
+const TAPED_SPEED: f64 = 0.64;
 const PATIENT: &str = "patient";
 const PAUSE: Time = 10 * SECOND;
 
@@ -65,6 +68,13 @@ pub struct Tally {
     pub key_bytes: u64,
     /// Real time, in the scheduler and in telling it what the runs want.
     pub scheduling: Duration,
+    /// The same by the scheduler's own count, and the time of a leader that takes any.
+    pub work: u64,
+    pub leading: Time,
+    /// Inside the first barrier once the upload is over, inside the middle ones, and inside the last.
+    pub barriers: [Time; 3],
+    /// The most jobs that had been let in at once.
+    pub most_running: usize,
 }
 
 struct Job {
@@ -76,7 +86,9 @@ struct Job {
     is_acknowledged: bool,
     due: Time,
     expected: Option<Time>,
+    is_admitted: bool,
     barrier: usize,
+    opened: Time,
     wanted: BTreeSet<u32>,
     signers: Vec<Option<Address>>,
     helpers: BTreeSet<Address>,
@@ -96,6 +108,7 @@ pub struct World {
     jobs: BTreeMap<Id, Job>,
     news: Vec<Id>,
     store: Store,
+    thread: Thread,
     steps: &'static [(Time, bool)],
     tally: Tally,
 }
@@ -148,8 +161,11 @@ impl World {
             };
             Keys { cut: digest(number, 2, 0), chunks }
         };
-        let bytes_per_s = if scene.cell.is_some() {
-            cell::STORE_BYTES_PER_S
+        let bytes_per_s = if scene.is_taped {
+            1 << 40
+        } else if scene.cell.is_some() {
+            // Today's target has one store of three machines.
+            cell::STORE_BYTES_PER_S * scene.leader.map_or(1000, |_| 3 * scene.workers as u64) / 1000
         } else {
             STORE_BYTES_PER_S * scene.workers as u64
         };
@@ -166,6 +182,7 @@ impl World {
             jobs: BTreeMap::new(),
             news: Vec::new(),
             store: Store { bytes_per_s, downloads: Vec::new() },
+            thread: Thread::default(),
             steps: if scene.cell.is_some() { &cell::STEPS } else { &STEPS },
             tally: Tally::default(),
         }
@@ -189,22 +206,31 @@ impl World {
         self.at(self.scene.length / 2, |world| world.tally = Tally::default());
         while self.now < self.scene.length {
             self.now += MILLISECOND;
-            self.scheduler.at(self.now);
+            if self.scene.leader.is_none() {
+                self.scheduler.at(self.now);
+            }
             while let Some(event) = self.events.first_entry().filter(|it| it.key().0 <= self.now) {
                 event.remove()(&mut self);
             }
-            if !self.news.is_empty() || self.now >= self.scheduler.next_plan() {
-                let start = Instant::now();
-                let demand = |run| self.jobs.get(&run).map(Job::demand);
-                self.scheduler.plan(&self.news, demand, BTreeSet::new());
-                self.news.clear();
-                self.tally.scheduling += start.elapsed();
-            }
-            while let Some(command) = self.scheduler.next_command() {
-                self.obey(command);
-            }
+            self.lead();
         }
         self.tally
+    }
+
+    fn plan(&mut self) {
+        if !self.news.is_empty() || self.now >= self.scheduler.next_plan() {
+            let start = Instant::now();
+            let demand = |run| self.jobs.get(&run).map(Job::demand);
+            self.scheduler.plan(&self.news, demand, BTreeSet::new());
+            self.news.clear();
+            self.tally.scheduling += start.elapsed();
+        }
+    }
+
+    /// Returns how many there were.
+    fn send_orders(&mut self) -> u64 {
+        let commands = Vec::from_iter(std::iter::from_fn(|| self.scheduler.next_command()));
+        commands.into_iter().map(|command| self.obey(command)).count() as u64
     }
 
     fn at(&mut self, time: Time, event: impl FnOnce(&mut Self) + 'static) {
@@ -237,7 +263,11 @@ impl World {
 
     fn machine(&self, number: usize) -> Machine {
         let new = if self.scene.cell.is_some() { Machine::rented } else { Machine::new };
-        new(number, self.now)
+        let machine = new(number, self.now);
+        match self.scene.is_taped {
+            true => Machine { speed: TAPED_SPEED, link: number, ..machine },
+            false => machine,
+        }
     }
 
     fn grow(&mut self, workers: usize) {
@@ -269,7 +299,9 @@ impl World {
 
     fn beat(&mut self, number: usize) {
         let Machine { address, link_bytes_per_s, .. } = self.machines[number];
-        self.tell(|it| it.heartbeat(address, Some(link_bytes_per_s), Usage::default()));
+        self.hear(move |world| {
+            world.tell(|it| it.heartbeat(address, Some(link_bytes_per_s), Usage::default()))
+        });
         self.on(address, self.now + SECOND / 2, Self::beat);
     }
 
@@ -338,7 +370,9 @@ impl World {
             slice_bytes: vec![if self.scene.is_stacked { SLICE_BYTES } else { 1 << 17 }; chunks],
             due: self.now,
             expected: None,
+            is_admitted: false,
             barrier: 0,
+            opened: self.now,
             wanted: (0..chunks as u32).collect(),
             signers: vec![None; chunks],
             helpers: BTreeSet::new(),
@@ -349,17 +383,20 @@ impl World {
     }
 
     fn answered(&mut self, worker: Address, request: Digest) {
-        let answered = self.tell(|it| it.answered(worker, request)).expect("it was asked");
+        // Its worker may have left while it waited for the leader.
+        let Some(answered) = self.tell(|it| it.answered(worker, request)) else { return };
         let (run, chunk) = (answered.run, answered.chunk);
         let Some(job) = self.jobs.get_mut(&run) else { return };
         if job.request(chunk) == request && job.wanted.remove(&chunk) {
             job.signers[chunk as usize] = Some(worker);
             job.helpers.insert(worker);
             if job.wanted.is_empty() && job.is_acknowledged {
+                let kind = usize::from(job.barrier > 0) + (job.barrier + 1) / job.times.len();
+                self.tally.barriers[kind] += self.now - job.opened;
                 let gap = self.scene.cell.map_or(GAP, |_| self.gap());
                 self.at(self.now + gap, move |world| {
                     world.tell(|it| it.note_mark(gap, QUICKEST_MARK));
-                    world.proceed(run)
+                    world.hear_twice(move |world| world.proceed(run))
                 });
             }
         }
@@ -369,6 +406,7 @@ impl World {
         self.news.push(run);
         let job = self.jobs.get_mut(&run).expect("it is live");
         (job.barrier, job.wanted) = (job.barrier + 1, (0..job.signers.len() as u32).collect());
+        job.opened = self.now;
         if job.barrier == job.times.len() {
             let job = self.jobs.remove(&run).expect("it is live");
             let (time, is_patient) = (self.now - job.due, job.workload.job.tenant == PATIENT);
@@ -422,7 +460,9 @@ impl World {
                 let queue = &mut world.machines[number].queue;
                 if queue.extract_if(.., |task| task.request == request).count() > 0 {
                     world.post(worker, move |world, _| {
-                        world.tell(|it| it.handed_back(worker, request, HandedBack::Otherwise));
+                        world.hear(move |world| {
+                            world.tell(|it| it.handed_back(worker, request, HandedBack::Otherwise))
+                        });
                     });
                 }
             }),
@@ -434,12 +474,16 @@ impl World {
                 world.work(number);
             }),
             Command::Ping(worker) => self.post(worker, move |world, _| {
-                world.post(worker, move |world, _| world.tell(|it| it.pong(worker)));
+                world.post(worker, move |world, _| {
+                    world.hear(move |world| world.tell(|it| it.pong(worker)))
+                });
             }),
-            Command::Admitted(_)
-            | Command::CheckInputs { .. }
-            | Command::GiveUp { .. }
-            | Command::LastResort { .. } => {}
+            Command::Admitted(run) => {
+                self.jobs.entry(run).and_modify(|job| job.is_admitted = true);
+                let running = self.jobs.values().filter(|job| job.is_admitted).count();
+                self.tally.most_running = self.tally.most_running.max(running);
+            }
+            Command::CheckInputs { .. } | Command::GiveUp { .. } | Command::LastResort { .. } => {}
         }
     }
 
@@ -494,8 +538,10 @@ impl World {
             if let Some((request, _)) = done {
                 let Machine { straggles_until, round_trip, .. } = self.machines[number];
                 let delay = round_trip / 2 + Time::from(now < straggles_until) * cell::STRAGGLE;
-                let delay = delay + self.lag();
-                self.on(worker, now + delay, move |world, _| world.answered(worker, request));
+                let delay = delay + self.lag() + self.hiccup();
+                self.on(worker, now + delay, move |world, _| {
+                    world.hear(move |world| world.answered(worker, request))
+                });
             }
             let crowding = self.crowding();
             let Machine { queue, running, warm, speed, keys, .. } = &mut self.machines[number];

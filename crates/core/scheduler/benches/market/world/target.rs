@@ -73,7 +73,7 @@ impl World {
     pub(super) fn draw_tenant(&mut self) -> (usize, usize) {
         let lot: f64 = self.traffic.random();
         let tenant = (lot * lot * self.scene.tenants as f64) as usize;
-        (tenant, [0, 1, 2, 0, 0, 0, 0, 0, 0, 0, 0][tenant % 11])
+        (tenant, [0, 1, 2, 0, 0, 0, 0, 0, 0, 0, 0][tenant % 11] % self.circuits.len())
     }
 
     /// Its slices are stored during the second half of its upload.
@@ -90,7 +90,7 @@ impl World {
                 let job = world.jobs.get_mut(&run).expect("it awaits this slice");
                 job.slice_bytes[chunk as usize] = SLICES_BYTES / chunks;
                 job.wanted.insert(chunk as u32);
-                job.is_acknowledged = chunk + 1 == chunks;
+                (job.is_acknowledged, job.opened) = (chunk + 1 == chunks, world.now);
                 world.news.push(run);
             });
         }
@@ -98,7 +98,8 @@ impl World {
 
     /// What a busy leader adds to an answer's way.
     pub(super) fn lag(&mut self) -> Time {
-        self.scene.fineness.map_or(0, |_| self.rng.random_range(0..50 * MILLISECOND))
+        let is_busy = self.scene.fineness.filter(|_| self.scene.leader.is_none());
+        is_busy.map_or(0, |_| self.rng.random_range(0..50 * MILLISECOND))
     }
 
     /// The factor by which a crowded host slows one step.
