@@ -1,4 +1,5 @@
-//! Which waiting runs are let in: enough to keep the fleet busy, and no more than it has memory for.
+//! Which waiting runs are let in: enough to keep the fleet busy, and no more than it has memory for,
+//! or than the leader can advance.
 //!
 //! Only a tenant's lowest job and its lowest upload can be next, and whoever has room leaves room
 //! for all earlier turns. So four runs at most are looked at, however many wait.
@@ -33,6 +34,8 @@ pub struct Admission {
     /// How far above [`LOW_WATER`] the work in hand may be, and when that was last adjusted.
     tide: (Time, Time),
     has_changed: bool,
+    /// How many jobs the leader can advance at once, if it has lately been the limit.
+    window: Option<usize>,
 }
 
 /// One tenant's runs, by their batches.
@@ -107,7 +110,7 @@ impl Run {
     /// Its work is what its open barrier, or else its next one, still costs the usual worker.
     fn load(&self) -> Load {
         let (requests, barrier) = match self.is_asking {
-            true => (self.slots.len(), self.barrier),
+            true => (self.open(), self.barrier),
             false => (self.homes.len(), self.barrier + 1),
         };
         let cost = self.costs.get(barrier).filter(|_| !self.is_stalled);
@@ -218,6 +221,17 @@ impl Scheduler {
         self.admission.tide = ((tide as Time).min(HIGH_WATER - LOW_WATER), self.now);
     }
 
+    /// To be called four times a second, with whether the leader has had no time to spare. More jobs
+    /// would then only make each one slower, so the window closes until it has some again.
+    pub fn note_leader(&mut self, is_full: bool) {
+        let Admission { window, total: Load { jobs, .. }, .. } = &mut self.admission;
+        *window = match *window {
+            _ if is_full => Some(RUNS_A_TENANT.max(window.unwrap_or(*jobs).min(*jobs) * 31 / 32)),
+            Some(window) if *jobs > window / 2 => Some(window + window / 16),
+            _ => None,
+        };
+    }
+
     /// Work that nobody is doing must not keep other jobs from an idle fleet.
     pub(crate) fn overlook_stalled_runs(&mut self) {
         if self.fleet.census.idle_share > 0.5 && self.admission.has_heads() {
@@ -247,13 +261,15 @@ impl Scheduler {
         let later = books.admitted.iter().rev().take_while(|((other, _), _)| *other > turn);
         later.for_each(|(_, load)| ahead -= *load);
         let is_within = |water: Time| ahead.work as f64 <= water as f64 * speed;
-        if kind % 2 == 1 {
+        let all = if turn < LINE { ahead } else { books.total };
+        if books.window.is_some_and(|window| all.jobs >= window) {
+            return false;
+        } else if kind % 2 == 1 {
             // Behind more than this, it would only wait at the workers until the backstop copied it.
             return is_within(HIGH_WATER) || speed == 0.0;
         }
-        let is_behind = self.slack.at(self.now) > MISS;
+        let is_behind = self.slack.lag(self.now) > MISS;
         let most_chunks = MOST_CHUNKS.min(CHUNKS_A_WORKER * census.pool_size(0));
-        let all = if turn < LINE { ahead } else { books.total };
         let is_full = all.jobs >= RUNS_A_TENANT && (is_behind || all.chunks >= most_chunks);
         let is_beyond_bucket = self.easings().is_some_and(|it| all.jobs >= RUNS_A_TENANT << it);
         let has_memory = ahead.rows < threads * ROWS_A_THREAD || ahead.jobs < 2;

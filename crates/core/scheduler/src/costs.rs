@@ -8,7 +8,7 @@ use alloc::vec::Vec;
 use shardproof_accountable::{Address, Id};
 
 use crate::{
-    SECOND, Scheduler, Time,
+    Key, SECOND, Scheduler, Time,
     fleet::Fleet,
     runs::Run,
     table::Table,
@@ -114,12 +114,20 @@ impl Scheduler {
     /// shared, so a download slows all others, and those that are slow then cause more downloads.
     /// The smallest costs a request, and room on the worker.
     pub(crate) fn toll(&self, run: &Run, chunk: u32, address: &Address, worker: &Worker) -> Time {
-        let is_paid = |key| self.is_thrifty() && self.downloads.awaits(address, key);
-        let lacking = run.workload.keys.chunks[chunk as usize]
-            .iter()
-            .filter(|it| !worker.holds(it) && !is_paid(it));
+        self.tolls(&run.workload.keys.chunks[chunk as usize], address, worker).sum()
+    }
+
+    /// The same, key by key.
+    pub(crate) fn tolls(
+        &self,
+        keys: &[Key],
+        address: &Address,
+        worker: &Worker,
+    ) -> impl Iterator<Item = Time> {
+        let is_paid = move |key| self.is_thrifty() && self.downloads.awaits(address, key);
+        let lacking = keys.iter().filter(move |it| !worker.holds(it) && !is_paid(it));
         let link = self.tuning.acceptable.link_bytes_per_s;
-        lacking.map(|key| JITTER.max(key.bytes * SECOND / link)).sum()
+        lacking.map(move |key| JITTER.max(key.bytes * SECOND / link))
     }
 
     /// The worker has just answered, after `took` of computing.
@@ -182,7 +190,7 @@ impl Scheduler {
 
     /// Works out again when requests should be answered, for the workers whose books have changed.
     pub(crate) fn forecast(&mut self) {
-        for address in self.fleet.stale.drain(..) {
+        for address in core::mem::take(&mut self.fleet.stale) {
             let Some(worker) = self.fleet.workers.get_mut(&address) else { continue };
             let slowness = worker.slowness(self.busy);
             for owed in &mut worker.owed {
@@ -194,6 +202,7 @@ impl Scheduler {
             worker.forecast();
             worker.is_stale = false;
             self.work += worker.owed.len() as u64;
+            self.set_alarm(address);
         }
     }
 }

@@ -113,6 +113,11 @@ impl Fleet {
 
     /// Some who have all of a chunk's keys, from the one who used them last.
     pub fn holders(&self, keys: &[Key]) -> impl Iterator<Item = Address> + use<'_> {
-        self.holders.chunks.get(&name(keys)).into_iter().flat_map(|it| &it.workers).rev().copied()
+        self.listed(keys).iter().rev().copied()
+    }
+
+    /// The same, in the opposite order.
+    pub fn listed(&self, keys: &[Key]) -> &[Address] {
+        self.holders.chunks.get(&name(keys)).map_or(&[], |it| &it.workers)
     }
 }

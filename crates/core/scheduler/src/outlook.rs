@@ -60,7 +60,7 @@ impl Run {
     pub fn left(&self, costs: impl Iterator<Item = Time>) -> Time {
         let chunks = self.homes.len();
         let open = match self.is_asking {
-            true => self.slots.len() + self.unready(),
+            true => self.open() + self.unready(),
             false if self.layout.is_none() => chunks,
             false => 0,
         };

@@ -1,5 +1,6 @@
 //! Lateness that is no single worker's: the leader was slow to send or to read, or all are slow
-//! alike. Hedging it would add to its cause, so every deadline is put off by it.
+//! alike, or now and then. Hedging it would add to its cause, and penalties for it would drive chunks
+//! from their keys. So every deadline is put off by it. It takes half of the answers to show that.
 
 use alloc::vec::Vec;
 
@@ -12,10 +13,13 @@ use crate::{
 const ANSWERS: usize = 256;
 /// Where the median answer waits in a queue, the last ones wait about so many times as long.
 const TAIL: Time = 4;
+/// Where it is of a worker who has lately been late, the worst is about so many times as late.
+const WORST: Time = 3;
 
 #[derive(Default)]
 pub struct Slack {
-    overruns: Vec<Time>,
+    /// What each of them calls for.
+    needs: Vec<Time>,
     answers: usize,
     median: Time,
     /// How late the leader has lately been for a plan, and when.
@@ -23,13 +27,14 @@ pub struct Slack {
 }
 
 impl Slack {
-    /// A proven worker's answer came so long after it was expected.
-    pub fn answered(&mut self, overrun: Time) {
-        self.overruns.resize(ANSWERS, 0);
-        self.overruns[self.answers % ANSWERS] = overrun;
+    /// A proven worker's answer came so long after it was expected, and it has `lately` been so late.
+    pub fn answered(&mut self, overrun: Time, lately: Time) {
+        self.needs.resize(ANSWERS, 0);
+        self.needs[self.answers % ANSWERS] =
+            (TAIL * overrun).saturating_sub(JITTER).max(WORST * lately);
         self.answers += 1;
         if self.answers.is_multiple_of(ANSWERS / 8) {
-            self.median = *self.overruns.clone().select_nth_unstable(ANSWERS / 2).1;
+            self.median = *self.needs.clone().select_nth_unstable(ANSWERS / 2).1;
         }
     }
 
@@ -40,10 +45,10 @@ impl Slack {
     }
 
     pub fn at(&self, now: Time) -> Time {
-        ((TAIL * self.median).saturating_sub(JITTER) + self.lag(now)).min(MOST_SLACK)
+        (self.median + self.lag(now)).min(MOST_SLACK)
     }
 
-    fn lag(&self, now: Time) -> Time {
+    pub fn lag(&self, now: Time) -> Time {
         self.lag.0.saturating_sub((now - self.lag.1) / 4)
     }
 }

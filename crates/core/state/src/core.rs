@@ -193,6 +193,11 @@ impl Core {
         self.fleet.scheduler.heard_at(time);
     }
 
+    /// See [`Scheduler::note_leader`].
+    pub fn note_load(&mut self, is_full: bool) {
+        self.fleet.scheduler.note_leader(is_full);
+    }
+
     /// Calls the ledger, and carries out all that follows from that.
     pub fn ledger<T>(&mut self, call: impl FnOnce(&mut Ledger) -> T) -> T {
         self.ledger.set_short_of_workers(self.fleet.scheduler.is_short_of_workers());

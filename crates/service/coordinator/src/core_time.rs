@@ -1,4 +1,4 @@
-//! Where the core's thread spends its time, by the wall clock.
+//! Where the core's thread spends its time, by the wall clock, and whether it has any to spare.
 
 use std::time::Duration;
 
@@ -6,6 +6,13 @@ use tokio::time::Instant;
 
 /// A step that takes longer delays every run noticeably.
 const LONG_STEP: Duration = Duration::from_millis(50);
+
+/// Its load is read this often.
+const READING_PERIOD: Duration = Duration::from_millis(250);
+/// It is full if it is busy for this share of the time, or the process on all its cores for that,
+const FULL: [f64; 2] = [0.95, 0.9];
+/// and calls wait this long. A wait alone may have a cause that fewer jobs would not remove.
+const LONG_WAIT: Duration = Duration::from_millis(10);
 
 /// The parts of a step, in their order.
 #[derive(Clone, Copy)]
@@ -69,5 +76,50 @@ impl CoreTime {
 
     pub(crate) fn total(&self) -> Duration {
         self.parts.iter().sum()
+    }
+}
+
+/// The sums as they were when the load was last read.
+pub(crate) struct Reading {
+    core: CoreTime,
+    cpu: Duration,
+}
+
+impl Reading {
+    /// `cpu` is the process's time for each of its cores.
+    pub(crate) fn new(core: CoreTime, cpu: Duration) -> Self {
+        Self { core, cpu }
+    }
+
+    /// Whether the leader has been full since the last reading, if the next is due.
+    pub(crate) fn next(&mut self, core: CoreTime, cpu: impl FnOnce() -> Duration) -> Option<bool> {
+        let time =
+            Some(core.step_began - self.core.step_began).filter(|it| *it >= READING_PERIOD)?;
+        let last = std::mem::replace(self, Self { core, cpu: cpu() });
+        let busy = [core.total() - last.core.total(), self.cpu.saturating_sub(last.cpu)];
+        let is_busy = busy.into_iter().zip(FULL).any(|(busy, full)| busy > time.mul_f64(full));
+        let calls = (core.calls - last.core.calls) as f64;
+        Some(is_busy && core.waited - last.core.waited > LONG_WAIT.mul_f64(calls))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn it_is_full_only_if_calls_wait_and_its_thread_or_its_cores_are_busy() {
+        let is_full = |thread: u64, cores: u64, wait: u64| {
+            let (start, ms) = (Instant::now(), Duration::from_millis);
+            let mut core = CoreTime::new(start);
+            let mut reading = Reading::new(core, Duration::ZERO);
+            assert_eq!(reading.next(core, || unreachable!()), None);
+            core.parts[0] = ms(thread);
+            core.begin_step(start + ms(1000));
+            core.take_call(start + ms(1000 - wait));
+            reading.next(core, || ms(cores)).unwrap()
+        };
+        assert!(is_full(990, 100, 30) && is_full(100, 990, 30));
+        assert!(!is_full(990, 990, 2) && !is_full(500, 500, 300));
     }
 }

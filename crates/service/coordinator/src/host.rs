@@ -33,6 +33,11 @@ pub trait Host: Send + Sync {
         true
     }
 
+    /// The processor time that the process has used, for each core that it may use.
+    fn cpu_time(&self) -> Duration {
+        Duration::ZERO
+    }
+
     /// Waiting commits are made as one, up to this many writes. A crash can fall only between groups.
     fn group_writes(&self) -> usize {
         shardproof_store::MAX_WRITES
@@ -57,6 +62,13 @@ impl Host for OperatingSystem {
 
     fn idle_cores(&self) -> Option<Arc<dyn Host>> {
         Some(Arc::new(IdleCores))
+    }
+
+    fn cpu_time(&self) -> Duration {
+        static CORES: LazyLock<usize> =
+            LazyLock::new(|| std::thread::available_parallelism().map_or(1, usize::from));
+        let used = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
+        Duration::try_from(used).unwrap_or_default() / *CORES as u32
     }
 }
 

@@ -42,6 +42,7 @@ pub struct Machine {
     pub queue: Vec<Task>,
     /// For field work and for MSMs, each with its end.
     pub running: [Option<(Digest, Time)>; 2],
+    pub msm_priority: u64,
 }
 
 impl Machine {

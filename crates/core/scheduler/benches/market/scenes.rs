@@ -179,5 +179,11 @@ pub const SCENES: [Scene; 39] = [
     Scene { name: "late-workers", leader: leader(1.5, Trouble::Hiccups(SECOND / 2)), ..TAPED },
     Scene { name: "late-leader", leader: leader(3.0, Trouble::None), ..TAPED },
     Scene { name: "late-doubled", rate: 30.0, leader: leader(3.0, Trouble::None), ..TAPED },
-    Scene { name: "late-stalled", rate: 12.0, leader: leader(3.0, Trouble::Stall), ..TAPED },
+    Scene {
+        name: "late-stalled",
+        rate: 12.0,
+        length: 100 * SECOND,
+        leader: leader(3.0, Trouble::Stall),
+        ..TAPED
+    },
 ];

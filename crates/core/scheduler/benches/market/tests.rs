@@ -38,6 +38,27 @@ fn so_do_a_thousand_workers_in_the_second_minute_of_64_new_circuits() {
 }
 
 #[test]
+fn a_job_costs_the_leader_little_more_when_its_workers_or_itself_are_late() {
+    let [healthy, late, doubled] =
+        ["taped-1000", "late-workers", "late-doubled"].map(|it| play(it, 0));
+    let [usual, work] = [&healthy, &late].map(|(_, it)| it.work / it.jobs);
+    assert!(2 * work < 3 * usual, "{work} against {usual}");
+
+    let ((_, healthy), (scene, doubled)) = (healthy, doubled);
+    let cost = scene.leader.unwrap().slowness * healthy.leading as f64 / healthy.jobs as f64;
+    let peak = (scene.length / 2) as f64 / cost;
+    assert!(doubled.jobs as f64 > 0.9 * peak, "{} of {peak}", doubled.jobs);
+}
+
+#[test]
+fn a_leader_at_four_fifths_of_its_capacity_recovers_from_a_stall() {
+    let (_, Tally { latencies, .. }) = play("late-stalled", 0);
+    assert!(latencies[..100].iter().any(|&it| it > 9 * SECOND));
+    let last = latencies.iter().rev().take(100).max().unwrap();
+    assert!(*last < 8 * SECOND, "{last}");
+}
+
+#[test]
 #[should_panic(expected = "known issue")]
 fn a_full_fleet_that_keeps_failing_meets_a_target_for_99_jobs_in_100() {
     let (scene, Tally { latencies, .. }) = play("targets-faults", 0);

@@ -71,8 +71,10 @@ impl Scheduler {
             let has_room = |it: &Worker| {
                 it.deadline() >= excused_until && it.owed.iter().all(|owed| !owed.is_hedge)
             };
-            let offer =
-                self.best_offer(id, chunk, |it| it.owed.is_empty() || is_late && has_room(it));
+            let saves_time = self.saves_time();
+            let to_beat = if saves_time { eta } else { Time::MAX };
+            let offer = self
+                .best_offer(id, chunk, to_beat, |it| it.owed.is_empty() || is_late && has_room(it));
             has_idle &= is_late || offer.is_some();
             let gains =
                 |it: &Offer| it.answer + JITTER + if is_late { 0 } else { it.afterwards } < eta;
@@ -97,7 +99,15 @@ impl Scheduler {
             } else {
                 fruitless += 1;
                 let slot = self.runs[&id].slots.get_mut(&chunk).expect("it is wanted");
-                let pause = (eta - self.now) / if is_late { 16 } else { 4 };
+                let pause = match (is_late, saves_time) {
+                    (true, false) => (eta - self.now) / 16,
+                    // The best offer wins once the request is so much later.
+                    (true, true) => {
+                        let behind = offer.map_or(Time::MAX, |it| it.answer + JITTER - eta);
+                        behind.clamp((eta - self.now) / 16, (eta - self.now) / 2)
+                    }
+                    (false, _) => (eta - self.now) / 4,
+                };
                 slot.next_offer[usize::from(is_late)] = self.now + pause;
             }
         }
@@ -111,7 +121,9 @@ impl Scheduler {
     /// Each with when it is expected, and whether it is late. The barrier waits for its last answer,
     /// so that one comes first.
     fn slow_requests(&self, run: &Run) -> Vec<(Reverse<Time>, u32, bool)> {
-        let soon = self.now + JITTER + run.work(run.barrier, run.barrier > 0, 0.5);
+        // With its charge, no offer is quicker unless its worker is much faster than the usual one.
+        let quickest = if self.saves_time() { 1.25 } else { 0.5 };
+        let soon = self.now + JITTER + run.work(run.barrier, run.barrier > 0, quickest);
         let (patience, slack) = (self.patience(run), self.slack.at(self.now));
         let (may_move, mut slow) = (self.may_move(run) && self.fleet.has_idle(), Vec::new());
         for (&chunk, slot) in &run.slots {

@@ -21,7 +21,7 @@ use super::{
 use crate::{
     SECOND, Scheduler, Time,
     runs::Run,
-    tuning::{DRAWN, FOR_WISHES, FORGIVEN_ARREARS, SMALL_POOL},
+    tuning::{DRAWN, FOR_WISHES, FORGIVEN_ARREARS, HOLDERS, SMALL_POOL},
     worker::Worker,
 };
 
@@ -119,7 +119,9 @@ impl Scheduler {
         let mut considered = if fleet.census.pool_size(size) <= drawn || self.tuning.spread {
             fleet.in_pool(size, fleet.pool(size))
         } else {
-            let each = (2 * DRAWN).max(drawn / chunks);
+            // Those who have used the keys last are the busiest, so a shared fleet needs the others too.
+            let each = if self.admission.is_shared() { HOLDERS } else { 2 * DRAWN };
+            let each = each.max(drawn / chunks);
             let holders =
                 run.workload.keys.chunks.iter().flat_map(|it| fleet.holders(it).take(each));
             let members = fleet.members.get(&run.workload.job.run).into_iter().flatten();
@@ -162,7 +164,7 @@ impl Scheduler {
     }
 
     /// What the worker has left of the runs that it serves before this one, at the usual speed.
-    fn load_before(&self, run: &Run, address: &Address, worker: &Worker) -> Time {
+    pub(super) fn load_before(&self, run: &Run, address: &Address, worker: &Worker) -> Time {
         let others = worker.parts.keys().filter(|id| **id != run.workload.job.run);
         let others = others.filter_map(|id| self.runs.get(id));
         let ahead = others.filter(|it| it.turn.end <= run.turn.end && it.layout.is_some());

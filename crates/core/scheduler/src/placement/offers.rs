@@ -28,18 +28,19 @@ pub struct Offer {
 impl Scheduler {
     /// A stranger is considered only if it has answered in this run, or if nobody else is left.
     /// While the store is busy, one who lacks the keys is considered only in the second case.
+    /// Nor is one whose toll alone would keep it from answering by `to_beat`.
     pub(super) fn best_offer(
         &mut self,
         id: Id,
         chunk: u32,
+        to_beat: Time,
         is_considered: impl Fn(&Worker) -> bool,
     ) -> Option<Offer> {
         let (lot, run) = (self.rng.random(), &self.runs[&id]);
         let (slot, mut candidates) = (&run.slots[&chunk], self.candidates(run, chunk, lot));
-        let work = candidates.len() as u64;
+        let (work, keys) = (candidates.len() as u64, &run.workload.keys.chunks[chunk as usize]);
         candidates.retain(|&(at, it)| self.is_free_to_ask(run, slot, at, it));
         if self.is_store_busy() {
-            let keys = &run.workload.keys.chunks[chunk as usize];
             let is_warm = |(at, _): &(Address, _)| self.will_hold(at, keys);
             if self.placed(run, slot).next().is_some() || candidates.iter().any(is_warm) {
                 candidates.retain(is_warm);
@@ -48,7 +49,13 @@ impl Scheduler {
         let is_known = |it: &Worker| it.is_known_to(id);
         let has_known = candidates.iter().any(|(_, it)| is_known(it));
         candidates.retain(|(_, it)| is_known(it) == has_known && is_considered(it));
-        let offers = candidates.into_iter().map(|(at, it)| self.offer(run, chunk, at, it));
+        let (holders, most) = (self.fleet.listed(keys), to_beat.saturating_sub(self.now));
+        let offers = candidates.into_iter().filter_map(|(at, it)| {
+            let is_holder = holders.contains(&at);
+            let add = |sum, toll| Some(sum + toll).filter(|&sum| sum < most);
+            let toll = if is_holder { 0 } else { self.tolls(keys, &at, it).try_fold(0, add)? };
+            Some(self.offer(run, chunk, (at, it), is_holder, toll))
+        });
         let best = offers.min_by_key(|offer| offer.answer + offer.afterwards);
         self.work += work;
         best
@@ -75,21 +82,33 @@ impl Scheduler {
         )
     }
 
-    fn offer(&self, run: &Run, chunk: u32, address: Address, worker: &Worker) -> Offer {
+    /// How much later the run would end, if the chunk stayed with a worker who has its keys.
+    pub(super) fn later_cost(&self, run: &Run, chunk: u32, at: &Address, worker: &Worker) -> Time {
         let shares = run.layout.as_ref().expect("it has been laid out").shares;
         let later = (run.costs.len() - run.barrier - 1) as Time;
-        let owed = self.terms(run, chunk, worker);
-        let chunks =
-            run.held_by(&address) + usize::from(run.homes[chunk as usize] != Some(address));
+        let chunks = run.held_by(at) + usize::from(run.homes[chunk as usize] != Some(*at));
         let crowding = (chunks as f64 * worker.slowness(self.busy) - shares.height).max(0.0);
+        self.round_trip(worker).saturating_sub(shares.reach) * later
+            + (crowding * run.cost_from(run.barrier + 1) as f64) as Time
+            + self.risk(run, at)
+    }
+
+    fn offer(
+        &self,
+        run: &Run,
+        chunk: u32,
+        (address, worker): (Address, &Worker),
+        has_keys: bool,
+        toll: Time,
+    ) -> Offer {
+        let owed = self.terms(run, chunk, worker, has_keys);
         let keys = &run.workload.keys.chunks[chunk as usize];
         let unread = keys.iter().skip(run.workload.reads(run.barrier, chunk).len());
-        let lacking = unread.filter(|key| !worker.holds(key)).map(|key| key.bytes).sum();
-        let afterwards = self.round_trip(worker).saturating_sub(shares.reach) * later
-            + (crowding * run.cost_from(run.barrier + 1) as f64) as Time
-            + self.download(worker, lacking)
-            + self.risk(run, &address);
-        let charge = owed.work / 2 + self.toll(run, chunk, &address, worker);
+        let lacking =
+            unread.filter(|key| !has_keys && !worker.holds(key)).map(|key| key.bytes).sum();
+        let afterwards =
+            self.later_cost(run, chunk, &address, worker) + self.download(worker, lacking);
+        let charge = owed.work / 2 + toll;
         let free = worker.free_for(owed.rank, self.now, self.slack.at(self.now));
         let answer = owed.ready.max(free) + owed.work + worker.measured.penalty(self.now) + charge;
         Offer { worker: address, answer, afterwards: if run.is_repeat { 0 } else { afterwards } }

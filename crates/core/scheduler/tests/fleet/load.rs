@@ -1,6 +1,6 @@
 //! What a large fleet, a long queue and a slow spell cost.
 
-use shardproof_scheduler::{MILLISECOND, SECOND, Tuning};
+use shardproof_scheduler::{Command, MILLISECOND, SECOND, Tuning};
 
 use crate::rig::{Habit, Rig, STEPS};
 
@@ -60,4 +60,23 @@ fn a_lone_worker_that_is_far_too_slow_loses_no_work_and_is_not_shown_as_late() {
     assert_eq!(rig.sent.len(), 3 * 2 * STEPS.len());
     assert!(time < work + work / 100, "{time} for {work}");
     assert!(rig.scheduler.workers().all(|it| it.late == 0));
+}
+
+#[test]
+fn a_full_leader_lets_in_the_oldest_jobs_only_until_it_has_time_again() {
+    let mut rig = Rig::warm(Tuning::default(), 1, 64);
+    let admitted = |rig: &mut Rig| {
+        rig.wait(10 * MILLISECOND);
+        let runs = rig.commands.drain(..).filter_map(|command| match command {
+            Command::Admitted(run) => Some(run),
+            _ => None,
+        });
+        Vec::from_iter(runs)
+    };
+    admitted(&mut rig);
+    rig.scheduler.note_leader(true);
+    (0..60).for_each(|batch| _ = rig.submit(&format!("tenant-{batch}"), batch));
+    assert_eq!(admitted(&mut rig), Vec::from_iter((0..32).map(Rig::run_id)));
+    (0..12).for_each(|_| rig.scheduler.note_leader(false));
+    assert_eq!(admitted(&mut rig), Vec::from_iter((32..60).map(Rig::run_id)));
 }

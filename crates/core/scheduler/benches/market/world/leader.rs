@@ -21,6 +21,8 @@ pub struct Thread {
     /// In nanoseconds.
     free_at: u64,
     work: u64,
+    /// When its load was last read, and since then: its time in steps, its calls and their waits.
+    load: (Time, [u64; 3]),
 }
 
 impl World {
@@ -45,7 +47,8 @@ impl World {
             return;
         };
         let half = self.scene.length / 2;
-        let is_stalled = leader.trouble == Trouble::Stall && (half - STALL..half).contains(&self.now);
+        let is_stalled =
+            leader.trouble == Trouble::Stall && (half - STALL..half).contains(&self.now);
         if 1000 * self.now < self.thread.free_at || is_stalled {
             return;
         }
@@ -55,15 +58,26 @@ impl World {
         let mut cost = A_CALL * calls.len() as u64;
         for (posted, call) in calls {
             self.scheduler.heard_at(posted);
+            self.thread.load.1[1] += 1;
+            self.thread.load.1[2] += self.now - posted;
             call(self);
         }
         self.plan();
-        let work = self.scheduler.work() - std::mem::replace(&mut self.thread.work, self.scheduler.work());
+        let work =
+            self.scheduler.work() - std::mem::replace(&mut self.thread.work, self.scheduler.work());
         cost += AN_ORDER * orders + A_UNIT * work;
         let cost = (cost as f64 * leader.slowness) as u64;
         self.thread.free_at = self.thread.free_at.max(1000 * (self.now - MILLISECOND)) + cost;
         self.tally.leading += cost / 1000;
         self.tally.work += work;
+        self.thread.load.1[0] += cost / 1000;
+        let (since, [busy, calls, waited]) = self.thread.load;
+        if self.now >= since + SECOND / 4 {
+            self.scheduler.note_leader(
+                20 * busy > 19 * (self.now - since) && waited > calls * 10 * MILLISECOND,
+            );
+            self.thread.load = (self.now, [0; 3]);
+        }
     }
 
     /// What a worker that is short of CPU adds to an answer's way.

@@ -544,7 +544,8 @@ impl World {
                 });
             }
             let crowding = self.crowding();
-            let Machine { queue, running, warm, speed, keys, .. } = &mut self.machines[number];
+            let Machine { queue, running, warm, speed, keys, msm_priority, .. } =
+                &mut self.machines[number];
             let fits = |it: &Task| {
                 usize::from(it.is_heavy) == lane
                     && running[lane].is_none()
@@ -552,13 +553,18 @@ impl World {
                     && it.keys.iter().all(|key| keys.get(&key.digest) == Some(&true))
             };
             let Some(next) = queue.iter().position(fits) else { continue };
-            let Task { request, run, chunk, usual, rebuilding, .. } = queue.remove(next);
+            let Task { request, run, chunk, usual, rebuilding, priority, .. } = queue.remove(next);
             let warm = warm.entry(run).or_default();
             let usual = usual + if warm.contains(&chunk) { 0 } else { rebuilding };
             warm.push(chunk);
             let took = (usual as f64 * self.rng.random_range(0.9..1.2) * crowding / *speed) as Time;
             let mut end = now + took;
-            if let Some((_, other)) = &mut running[1 - lane] {
+            // The model's runs are all taken to be of different tenants.
+            let holds_msm = lane == 0 && priority <= *msm_priority && self.scene.leader.is_some();
+            *msm_priority = if lane == 1 { priority } else { *msm_priority };
+            if let Some((_, other)) = running[1].as_mut().filter(|_| holds_msm) {
+                *other += took;
+            } else if let Some((_, other)) = &mut running[1 - lane] {
                 let shared = took.min(other.saturating_sub(now));
                 (*other, end) = (*other + shared, end + shared);
             }
