@@ -17,6 +17,8 @@ pub struct Task {
     request: Arc<Request>,
     bench: Box<Workbench>,
     encode: Encode,
+    /// Whether the MSM that is running should wait for this field work, and not share the cores with it.
+    pub holds_msm: bool,
 }
 
 type Encode = Box<dyn FnOnce(&mut Work) -> Result<Bytes, WrongInput> + Send>;
@@ -64,7 +66,7 @@ pub(crate) struct Outcome {
 impl Task {
     pub(crate) fn new(identity: Identity, request: Arc<Request>, bench: Workbench) -> Self {
         let encode: Encode = Box::new(|work| Ok(work.truth()?.to_bytes().into()));
-        Self { identity, request, bench: Box::new(bench), encode }
+        Self { identity, request, bench: Box::new(bench), encode, holds_msm: false }
     }
 
     /// What it will answer.
@@ -82,7 +84,7 @@ impl Task {
 
     /// Runs on the current rayon pool. What `disk` returns is checked against its digest.
     pub fn run(self, disk: &dyn Fn(Item) -> Option<Bytes>) -> Computed {
-        let Self { identity, request, mut bench, encode } = self;
+        let Self { identity, request, mut bench, encode, .. } = self;
         let read = &|digest| {
             let input = request.reads().filter(|input| input.digest == digest).last()?;
             disk(Item::of(request.job.run, input))

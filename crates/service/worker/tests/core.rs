@@ -49,6 +49,18 @@ fn field_work_goes_first_then_priority_then_arrival() {
 }
 
 #[test]
+fn an_msm_waits_for_field_work_unless_that_is_a_later_turn_of_another_tenant() {
+    for (tenant, priority, holds) in
+        [(None, 1, true), (Some("other"), 0, true), (Some("other"), 1, false)]
+    {
+        let mut field = table(1);
+        field.job.tenant = tenant.map_or(field.job.tenant, String::from);
+        let worker = busy(&wires(0), &[(&field, priority)]);
+        assert!(worker.tasks.iter().map(|task| task.holds_msm).eq([false, holds]));
+    }
+}
+
+#[test]
 fn field_work_runs_beside_an_msm_unless_that_has_its_chunk() {
     let [heavy, own, other, next] = [wires(0), table(0), table(1), table(2)];
     let worker = busy(&heavy, &[(&own, 0), (&other, 1), (&next, 1), (&wires(3), 0)]);

@@ -1,6 +1,8 @@
 //! A computation that is stopped, and a mapped file that is cut short, end no process.
 
 use std::fs::File;
+use std::sync::mpsc;
+use std::time::Duration;
 
 use ark_bn254::{Fr, G1Affine};
 use ark_ec::AffineRepr;
@@ -18,6 +20,25 @@ fn a_brake_stops_an_msm_on_its_own_threads_until_it_is_released() {
     let elsewhere = msm().unwrap();
     brake.release();
     assert_eq!(pool.install(msm), Some(elsewhere));
+}
+
+#[test]
+fn a_held_msm_goes_on_once_it_is_resumed_or_its_time_is_up_and_can_be_stopped() {
+    let (brake, bases) = (Brake::default(), Bases::new(&[G1Affine::generator(); 64]));
+    let (pool, scalars) = (brake.pool(2).unwrap(), Vec::from_iter((0..64).map(Fr::from)));
+    let msm = || unless_stopped(|| bases.msm(&scalars));
+    brake.hold(Duration::from_millis(1));
+    assert_eq!(pool.install(msm), msm());
+    for (end, result) in [(Brake::resume as fn(&Brake), msm()), (Brake::pull, None)] {
+        let (to, done) = mpsc::channel();
+        brake.hold(Duration::from_secs(3600));
+        std::thread::scope(|scope| {
+            scope.spawn(|| to.send(pool.install(msm)));
+            assert!(done.recv_timeout(Duration::from_millis(200)).is_err());
+            end(&brake);
+        });
+        assert_eq!(done.recv().unwrap(), result);
+    }
 }
 
 #[test]

@@ -1,11 +1,15 @@
 //! What the workers of one process share. A deployed process has one worker, and the lab's have many.
 
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
 
 use anyhow::Result;
 use shardproof_kernels::Brake;
 
 use super::usage;
+
+/// An MSM waits so long for one step of field work. It shares the cores with the rest of that.
+pub(super) const LONGEST_HOLD: Duration = Duration::from_millis(200);
 
 /// Threads that compute one step at a time.
 pub(super) struct Lane {

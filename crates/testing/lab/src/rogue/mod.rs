@@ -58,8 +58,8 @@ pub struct Rogue {
     plans: BTreeMap<Digest, Intent>,
     /// Requests that were in hand when their run was released. Their answers still leave.
     released: BTreeMap<Digest, Arc<Request>>,
-    /// When each task in hand started, and by what factor it is slowed.
-    tasks: BTreeMap<Digest, (Duration, f64)>,
+    /// When each task in hand started, by what factor it is slowed, and whether an MSM waits for it.
+    tasks: BTreeMap<Digest, (Duration, f64, bool)>,
     /// Those that are done, each with when a slow machine would be, and when it started.
     slowed: Vec<(Duration, Duration, Computed)>,
     /// Replies that wait for their time.
@@ -109,13 +109,17 @@ impl Logic for Rogue {
                 self.observe(now, &order, &mut out).then_some(worker::Event::Order(order))
             }
             worker::Event::Computed(computed) => {
-                let (started, factor) = self.tasks.remove(&computed.request()).expect("it began");
+                let (started, factor, holds_msm) =
+                    self.tasks.remove(&computed.request()).expect("it began");
                 let played = self.player.as_mut().and_then(|it| it.played(computed.request()));
                 let mut took = played.unwrap_or(now - started).mul_f64(factor);
                 // A slow machine would still be at work on the other, and the two would share it.
                 if let Some((other, ..)) = self.slowed.first_mut() {
                     let shared = took.min(other.saturating_sub(started));
-                    (*other, took) = (*other + shared, took + shared);
+                    match holds_msm && *other > started {
+                        true => *other += took,
+                        false => (*other, took) = (*other + shared, took + shared),
+                    }
                 }
                 self.slowed.push((started + took, started, computed));
                 None
@@ -330,7 +334,7 @@ impl Rogue {
 
     fn rig(&mut self, now: Duration, mut task: Task) -> Task {
         let digest = task.request().digest();
-        match (self.begin(now, digest), &mut self.player) {
+        match (self.begin(now, digest, task.holds_msm), &mut self.player) {
             (lie, Some(player)) => player.rig(digest, &mut task, lie),
             (Some(lie), None) => task.sign_instead(lie),
             (None, None) => {}
@@ -339,8 +343,9 @@ impl Rogue {
     }
 
     /// Returns what the task signs in place of the truth, if anything.
-    fn begin(&mut self, now: Duration, digest: Digest) -> Option<Encode> {
-        let (_, slowness) = self.tasks.entry(digest).insert_entry((now, 1.0)).into_mut();
+    fn begin(&mut self, now: Duration, digest: Digest, holds_msm: bool) -> Option<Encode> {
+        let (_, slowness, _) =
+            self.tasks.entry(digest).insert_entry((now, 1.0, holds_msm)).into_mut();
         let Intent { request, mut behaviours, .. } = self.plans.get(&digest)?.clone();
         behaviours.extend(self.script.last_moment_lie(&request));
         for behaviour in &behaviours {
