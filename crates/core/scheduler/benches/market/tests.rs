@@ -61,8 +61,14 @@ fn a_leader_at_four_fifths_of_its_capacity_recovers_from_a_stall() {
 #[test]
 #[should_panic(expected = "known issue")]
 fn a_full_fleet_that_keeps_failing_meets_a_target_for_99_jobs_in_100() {
-    let (scene, Tally { latencies, .. }) = play("targets-faults", 0);
-    let late = latencies.iter().filter(|&&it| Some(it) > scene.target).count();
-    assert!(latencies.len() > 300);
-    assert!(100 * late <= latencies.len(), "known issue: {late} of {} are late", latencies.len());
+    for seed in 0..4 {
+        let (scene, Tally { latencies, .. }) = play("targets-faults", seed);
+        let late = latencies.iter().filter(|&&it| Some(it) > scene.target).count();
+        assert!(latencies.len() > 300);
+        assert!(
+            100 * late <= latencies.len(),
+            "known issue: {late} of {} are late",
+            latencies.len()
+        );
+    }
 }

@@ -559,7 +559,7 @@ impl World {
             warm.push(chunk);
             let took = (usual as f64 * self.rng.random_range(0.9..1.2) * crowding / *speed) as Time;
             let mut end = now + took;
-            // The model's runs are all taken to be of different tenants.
+            // Runs are taken to be of different tenants. Older scenes' workers pause no MSM.
             let holds_msm = lane == 0 && priority <= *msm_priority && self.scene.leader.is_some();
             *msm_priority = if lane == 1 { priority } else { *msm_priority };
             if let Some((_, other)) = running[1].as_mut().filter(|_| holds_msm) {
