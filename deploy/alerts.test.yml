@@ -17,6 +17,7 @@ tests:
       - { series: 'shardproof_jobs{state="proving"}', values: "2x60" }
       - { series: 'shardproof_jobs{state="held"}', values: "0x25 1x9 0x24" }
       - { series: shardproof_next_deadline_seconds, values: "80x60" }
+      - { series: 'shardproof_span_wait_seconds{tenant="t"}', values: "0+60x60" }
       - { series: 'up{job="shardproof-relay"}', values: "1x20 0 0 1x37" }
       - { series: shardproof_relay_healthy, values: "1x29 0 0 1x28" }
       - { series: shardproof_relay_lag_seconds, values: "20x60" }
@@ -125,6 +126,7 @@ tests:
     interval: 1m
     input_series:
       - *leading
+      - { series: 'shardproof_span_wait_seconds{tenant="t"}', values: "4500+60x30" }
       - { series: 'up{job="shardproof-relay",instance="dead"}', values: "0x30" }
       - { series: shardproof_relay_healthy, values: "0 0 1 0 0 0 1 0 0 0 1 0 0 0 1 0 0 0 1 0 0" }
       - { series: shardproof_relay_lag_seconds, values: "1000+60x30" }
@@ -135,6 +137,7 @@ tests:
       - expr: *firing
         eval_time: 20m
         exp_samples:
+          - { labels: '{alertname="ShardproofSpanOverdue"}', value: 1 }
           - { labels: '{alertname="ShardproofRelayDown",instance="dead"}', value: 1 }
           - { labels: '{alertname="ShardproofRelayStuck"}', value: 1 }
           - { labels: '{alertname="ShardproofSettlementBehind"}', value: 1 }

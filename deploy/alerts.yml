@@ -64,6 +64,11 @@ groups:
         expr: min(shardproof_certificate_remaining_seconds) < 30 * 86400
         labels: { severity: ticket }
         annotations: { summary: "A coordinator's certificate ends within 30 days, and workers will then refuse it." }
+      - alert: ShardproofSpanOverdue
+        # `span` ends a span after an hour, unless it is given another --max-wait.
+        expr: max by (tenant) (shardproof_span_wait_seconds) > 5400
+        labels: { severity: page }
+        annotations: { summary: "Batches of {{ $labels.tenant }} wait for a span, so its `span` may be dead." }
   # Relays with --metrics, scraped as job="shardproof-relay".
   - name: shardproof-relay
     rules:
