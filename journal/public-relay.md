@@ -40,6 +40,19 @@ A registry's relay must learn of a verifier while it runs.
 
 `Rollup.sol` gained `changeCircuit`, as the other example has. The verifier, its width and the batch of the next change share one slot, so a post reads one more word. The relay waits for that call only if the contract has it, and has taken a batch already. Otherwise the address is more likely wrong, and it exits as before.
 
+## After a deletion
+
+The relay keeps no place, and used to find it by comparing every proof with the contract. Deleted proofs cannot be compared, and any of their numbers may have been skipped, so the first kept proof's position is unknown.
+
+| option | why not |
+|---|---|
+| Ask for `--from` and `--at` | A retention would then stop every relay at its next restart. |
+| Go by the rollup's root | Roots can recur, and the relay would post a cycle twice. |
+| Treat them as batches that a restore has lost | That reads one statement for each, which is 350,000 calls for a year of batches. |
+| **The same, but jump first** | chosen. The contract has no more of the kept proofs than are published, so only that many last positions, and 64 more, are read. |
+
+A position among the deleted ones is taken on trust, unless it holds a withdrawn proof. A repeat of a deleted batch is not known as one, and stops a rollup's relay as any batch from a wrong root does.
+
 ## Health
 
 The service could have been told what is settled, but the relay's token should be read-only, and a dead relay tells nothing. So Prometheus scrapes the relay. The lag counts from the service's acknowledgement, so no restart resets it. `/healthz` has no token, and a node's error can quote its key, so it gives only fixed words.

@@ -29,8 +29,10 @@ impl Anchor {
             Ok(job) if matches!(job.state, JobState::Published | JobState::Skipped) => {
                 Some(job.statement)
             }
-            // A span that was given up keeps its number.
-            Err(error) if error.code() == Some(ErrorCode::Conflict) => {
+            // A span that was given up or deleted keeps its number.
+            Err(error)
+                if matches!(error.code(), Some(ErrorCode::Conflict | ErrorCode::Deleted)) =>
+            {
                 self.is_checked = true;
                 return false;
             }

@@ -1,5 +1,6 @@
 //! Following the tenant's published proofs, through any outage.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use alloy_primitives::U256;
@@ -18,6 +19,14 @@ pub(crate) enum Read {
     Page(ProofPage),
     /// A restore has given up the next batch.
     Lost,
+    /// These numbers are the next, and are deleted.
+    Deleted(Range<u64>),
+}
+
+/// Where to go on, if the error says that `number` is deleted.
+fn first_kept(error: &Error, number: u64) -> Option<u64> {
+    let Error::Api(error) = error else { return None };
+    error.next.filter(|&next| error.code == ErrorCode::Deleted && next > number)
 }
 
 /// Every published proof, from batch `first` on.
@@ -31,6 +40,13 @@ pub(crate) fn pages(client: &Client, first: u64) -> BoxStream<'_, Result<Read, E
                 Err(error) if error.code() == Some(ErrorCode::Conflict) => {
                     tracing::warn!("going on without {} {from}: {error}", client.noun());
                     return Ok(Some((Read::Lost, (client.follow(from + 1), from + 1))));
+                }
+                Err(error) if let Some(next) = first_kept(&error, from) => {
+                    tracing::info!(
+                        "going on from {} {next}, since those before are deleted",
+                        client.noun()
+                    );
+                    return Ok(Some((Read::Deleted(from..next), (client.follow(next), next))));
                 }
                 Err(error) if is_passing(&error) => tracing::warn!("trying again: {error}"),
                 Err(error) => return Err(error),
@@ -56,6 +72,7 @@ pub(crate) async fn each_before(
                 earlier.flat_map(Batch::new).for_each(|batch| see(&batch));
             }
             Err(error @ Error::Unreachable(_)) => return Err(error),
+            Err(error) if let Some(kept) = first_kept(&error, next) => next = kept,
             Err(error) => {
                 tracing::warn!("going on without {} {next}: {error}", client.noun());
                 next += 1;

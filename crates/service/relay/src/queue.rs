@@ -208,9 +208,21 @@ impl Queue {
         }
     }
 
-    /// The service has given up the next batch.
-    pub(crate) fn push_lost(&mut self) {
-        self.lost += 1;
+    /// The service has given up so many of the next batches, or deleted them.
+    pub(crate) fn push_lost(&mut self, count: u64) {
+        self.lost += count;
+    }
+
+    /// How many such batches may come before the first that is queued.
+    pub(crate) fn lost_at_start(&self) -> u64 {
+        self.first().map_or(self.lost, |it| it.lost_before)
+    }
+
+    /// Takes the contract's batches before `position` for those, as far as they reach.
+    pub(crate) fn pass_lost(&mut self, position: u64) {
+        let lost = self.batches.front_mut().map_or(&mut self.lost, |it| &mut it.lost_before);
+        let passed = position.saturating_sub(self.start).min(*lost);
+        (*lost, self.start) = (*lost - passed, self.start + passed);
     }
 
     /// Takes `statement` as that of a lost batch, if one may have come before the first.

@@ -54,6 +54,11 @@ impl<'a> Rewinds<'a> {
         self.generations.last().filter(|_| self.are_read).map(|it| it.number)
     }
 
+    /// The lowest that the series can have.
+    pub(crate) fn first_number(&self) -> u64 {
+        self.generations.last().filter(|_| !self.of_spans).map_or(0, |it| it.first_batch)
+    }
+
     /// They must be read again, before any proof is.
     pub(crate) fn forget(&mut self) {
         (self.are_read, self.found) = (false, None);
@@ -127,7 +132,14 @@ impl<'a> Rewinds<'a> {
                     }
                     Err(error) if error.code() == Some(ErrorCode::NotFound) => break,
                     // One that was skipped is a conflict.
-                    Err(error) if error.code() != Some(ErrorCode::Conflict) => return Err(error),
+                    Err(error)
+                        if !matches!(
+                            error.code(),
+                            Some(ErrorCode::Conflict | ErrorCode::Deleted)
+                        ) =>
+                    {
+                        return Err(error);
+                    }
                     _ => {}
                 }
             }

@@ -3,6 +3,7 @@
 mod bad_nodes;
 mod circom;
 mod circuits;
+mod deleted;
 #[path = "../common/node.rs"]
 mod node;
 mod nodes;

@@ -17,8 +17,39 @@ use crate::{Confirmations, Refusal, recut};
 
 /// A node may be behind for so long before that is taken for a reorganization.
 const LAG: Duration = Duration::from_secs(15);
+/// A span that a restore has cut anew can take several positions. So many more are compared.
+const SLACK: u64 = 64;
 
 impl<C: Contract> Relay<'_, C> {
+    /// Whether the queue starts with batches that the service has deleted.
+    fn is_among_deleted(&self) -> bool {
+        let follows = self.queue.first().is_none_or(|it| it.number >= self.first_kept);
+        self.first_kept > 0 && follows && self.queue.lost_at_start() > 0
+    }
+
+    /// Passes over the contract's batches that can only be deleted ones, and reads none of them. Any
+    /// of those numbers may have been skipped, so the first proof that is kept is looked for in the rest.
+    pub(super) async fn pass_deleted(&mut self, confirmed: State) -> Result<()> {
+        let taken = confirmed.next_batch;
+        if !self.is_among_deleted() || self.queue.start() >= taken {
+            return Ok(());
+        }
+        // The contract has no more of the kept proofs than are published.
+        let kept = self.client.jobs(None, 1).await?.next_batch.saturating_sub(self.first_kept);
+        if kept == 0 {
+            let last = self.contract.statement(confirmed, taken - 1, B256::ZERO).await?;
+            self.check_not_withdrawn(last).await?;
+        }
+        self.queue.pass_lost(taken.saturating_sub(if kept == 0 { 0 } else { kept + SLACK }));
+        self.compared = Some(confirmed.block);
+        Ok(())
+    }
+
+    pub(super) async fn check_not_withdrawn(&mut self, statement: B256) -> Result<()> {
+        let why = self.rewinds.explain(statement, self.next_number).await?;
+        why.map_or(Ok(()), |why| bail!(why))
+    }
+
     /// Reports the batches whose very statements are in `confirmed`, and forgets them.
     pub(super) async fn take_accepted(
         &mut self,
@@ -38,6 +69,9 @@ impl<C: Contract> Relay<'_, C> {
                 let first = self.queue.first().expect("it is before the queue's end");
                 let (batch, part) = (first.number, first.part);
                 if first.statement != statement {
+                    if self.is_among_deleted() {
+                        self.check_not_withdrawn(statement).await?;
+                    }
                     if self.queue.pop_lost(statement) {
                         continue;
                     }

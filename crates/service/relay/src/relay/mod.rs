@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use alloy_primitives::B256;
 use alloy_rpc_types_eth::BlockNumberOrTag::{self, Latest};
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, ensure};
 use futures::{future::OptionFuture, stream::BoxStream};
 use shardproof_client::{Client, Error};
 use shardproof_protocol::Id;
@@ -67,6 +67,8 @@ struct Relay<'a, C> {
     queue: Queue,
     /// The service's number after those of the batches that have left the queue.
     next_number: u64,
+    /// The service's number after those that it has deleted, if it has said so since the queue began.
+    first_kept: u64,
     /// The block at which the batches that have left the queue were last compared.
     compared: Option<Block>,
     /// Since when the node has been behind that block.
@@ -140,6 +142,7 @@ async fn run<C: Contract>(
         rewinds: Rewinds::new(client, config.spans),
         first: 0,
         next_number: config.from,
+        first_kept: 0,
         compared: None,
         history: None,
         reads_ahead: false,
@@ -245,6 +248,7 @@ impl<C: Contract> Relay<'_, C> {
             return Ok(Continue(()));
         };
         self.rewinds.check_not_lost()?;
+        self.pass_deleted(confirmed).await?;
         if let Err(refusal) = self.take_accepted(confirmed, report).await? {
             return Ok(Break(Err(Refusal { at: latest.next_batch, ..refusal })));
         }
@@ -268,9 +272,7 @@ impl<C: Contract> Relay<'_, C> {
         let (taken, read) = (confirmed.next_batch, self.queue.end());
         if taken > read && self.queue.first().is_none() && self.rewinds.present() > Some(0) {
             let statement = self.contract.statement(confirmed, read, B256::ZERO).await?;
-            if let Some(why) = self.rewinds.explain(statement, self.next_number).await? {
-                bail!(why);
-            }
+            self.check_not_withdrawn(statement).await?;
         }
         ensure!(
             taken <= read,

@@ -85,8 +85,8 @@ impl<C: Contract> Relay<'_, C> {
                 sleep(LEAST_PAUSE).await;
                 self.read_again();
                 bail!(
-                    "the contract lacks a lost {noun} before {noun} {first}. Submit its statement \
-                     again, as a new batch",
+                    "the contract lacks a lost or deleted {noun} before {noun} {first}. Submit its \
+                     statement again, as a new batch",
                     noun = self.client.noun()
                 );
             }

@@ -51,7 +51,7 @@ impl<C: Contract> Relay<'_, C> {
         (self.pages, self.queue, self.compared) =
             (pages(self.client, from), C::queue(at).of_spans(spans), None);
         // A registry's count starts again with the queue, which is no reorganization.
-        (self.mined, self.next_number) = (at, from);
+        (self.mined, self.next_number, self.first_kept) = (at, from, 0);
     }
 
     /// If `--from` and `--at` pass over nothing, they only shorten the start. They no longer fit once a
@@ -93,7 +93,18 @@ impl<C: Contract> Relay<'_, C> {
             match page {
                 Err(error) if error.code() == Some(ErrorCode::Forked) => self.read_restored(),
                 Err(error) => return Err(error),
-                Ok(Read::Lost) => self.queue.push_lost(),
+                Ok(Read::Lost) => self.queue.push_lost(1),
+                Ok(Read::Deleted(numbers)) => {
+                    let first = numbers.start.max(self.rewinds.first_number());
+                    self.queue.push_lost(numbers.end.saturating_sub(first));
+                    self.first_kept = numbers.end;
+                    if self.queue.first().is_none() {
+                        self.next_number = numbers.end;
+                        if !C::COUNTS_BATCHES {
+                            self.queue.pass_lost(u64::MAX);
+                        }
+                    }
+                }
                 Ok(Read::Page(page)) if self.history.is_some() && page.history != self.history => {
                     self.read_restored();
                 }

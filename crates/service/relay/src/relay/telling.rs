@@ -82,9 +82,11 @@ impl<C: Contract> Relay<'_, C> {
         let lag = async {
             let published = self.client.jobs(None, 1).await?.next_batch;
             let Some(first) = unposted else { return anyhow::Ok((0, None)) };
-            let acknowledged =
-                Duration::from_millis(self.client.status(first).await?.acknowledged_at);
-            Ok((published.saturating_sub(first), Some(SystemTime::UNIX_EPOCH + acknowledged)))
+            // It may have been deleted since it was queued.
+            let job = self.client.status(first).await.ok();
+            let since =
+                job.map(|it| SystemTime::UNIX_EPOCH + Duration::from_millis(it.acknowledged_at));
+            Ok((published.saturating_sub(first), since.or(standing.oldest)))
         };
         let lag = timeout(WITHIN, lag).await.ok().and_then(Result::ok);
         standing.has_service = lag.is_some();
