@@ -71,6 +71,15 @@ if (task === "register") {
   await fails(Refused, "forked", new Client({ generation }).submitSpan(0, batches));
   assert.equal((await client.proofIn(generation, 0, spans)).proof, span.proof);
   await fails(Refused, "forked", client.proofs(0, spans).next());
+} else if (task === "delete") {
+  const deleted = { before_batch: 1_204_332, before_span: 0 };
+  await fails(Refused, "forked", new Client({ generation: 0 }).deleteBefore(1_204_332));
+  assert.deepEqual([await client.deleteBefore(1_204_332), await client.deleted()], [deleted, deleted]);
+  await fails(Refused, "deleted", client.proof(1_204_331));
+  await assert.rejects(client.proofs().next(), { code: "deleted", next: 1_204_332 });
+  const [used, ...others] = await client.usage({ from: "2020-01-01" });
+  assert(used.tenant === "tollgate" && used.batches >= 2 && used.worker_us > 0);
+  assert.deepEqual([others, await client.usage({ until: "2020-01-01" })], [[], []]);
 } else if (task === "follow") {
   let left = Number(rest[0]);
   for await (const published of client.proofs()) {

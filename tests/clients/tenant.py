@@ -7,6 +7,7 @@ import pickle
 import sys
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from datetime import date
 from pathlib import Path
 
 from shardproof import Client, NotPublished, Refused, Unreachable
@@ -84,6 +85,17 @@ match sys.argv[1:]:
         fails(Refused, "forked", lambda: next(client.proofs(spans=True)))
         fails(Refused, "forked", lambda: stale.submit_span(0, first, first + 1))
         assert client.proof_in(before, 0, spans=True)["proof"] == span["proof"]
+    case ["delete"]:
+        fails(Refused, "forked", lambda: Client(generation=0).delete_before(1_204_332))
+        assert client.delete_before(1_204_332) == client.deleted() == {"before_batch": 1_204_332, "before_span": 0}
+        fails(Refused, "deleted", lambda: client.proof(1_204_331))
+        try:
+            sys.exit(f"it gave {next(client.proofs())}")
+        except Refused as error:
+            assert (error.code, error.next) == ("deleted", 1_204_332)
+        (used,) = client.usage(date(2020, 1, 1))
+        assert used["tenant"] == "tollgate" and used["batches"] >= 2 and used["worker_us"] > 0
+        assert client.usage(until="2020-01-01") == []
     case ["follow", count]:
         for published in itertools.islice(client.proofs(), int(count)):
             print(published["batch"], flush=True)

@@ -4,7 +4,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { Refused, Unreachable } from "./errors.js";
 import { type Input, readInputs } from "./inputs.js";
 import { Files, JsonText, PAUSE_MS, Source, Transport, fewAtOnce } from "./transport.js";
-import type { CellStatus, CircuitInfo, Generation, JobStatus, NumberedReceipt, OpenUpload, ProofPage, PublishedProof, Registration, SpanMode, SpanRange, Spanning, VerdictSummary } from "./types.js";
+import type { CellStatus, CircuitInfo, Deleted, Generation, JobStatus, NumberedReceipt, OpenUpload, ProofPage, PublishedProof, Registration, SpanMode, SpanRange, Spanning, Usage, VerdictSummary } from "./types.js";
 import { Upload, publicInputs } from "./upload.js";
 
 const POLL_MS = 10_000;
@@ -69,7 +69,7 @@ export class Client {
 
   /** Any operation of /openapi.json. Returns the answer's JSON value, or else its bytes. */
   async call<T = unknown>(method: string, path: string, query?: Query, body?: unknown): Promise<T> {
-    const changesBatch = method !== "GET" && /^\/v1\/(batches\/|spans\/|uploads)/.test(path);
+    const changesBatch = method !== "GET" && /^\/v1\/(batches\/|spans\/|uploads|delete)/.test(path);
     return this.#call(method, path, query, body, changesBatch ? await this.#naming() : {});
   }
 
@@ -205,6 +205,7 @@ export class Client {
    * Every published proof from batch `from` on, in order and once each. It never ends.
    * It throws `Refused` with the code `forked` after a restore or a rewind, since those numbers may be used again.
    * It does so too if that came since this client last read proofs. The call after that starts afresh.
+   * If `from` is deleted, the code is `deleted`, and the error's `next` says where to go on.
    */
   async *proofs(from = 0, { spans }: Series = {}): AsyncGenerator<PublishedProof> {
     let history = this.#histories.get(Boolean(spans));
@@ -304,6 +305,21 @@ export class Client {
   /** Has these batches proved as that span. They must start where `spanning().next` does. It is safe to repeat. */
   submitSpan(span: number, { first, last }: SpanRange): Promise<Spanning> {
     return this.call("PUT", `/v1/spans/${span}`, {}, { first, last });
+  }
+
+  /** Deletes the batches before this one for good, with their proofs and spans. A span that reaches it stays whole. */
+  deleteBefore(batch: number): Promise<Deleted> {
+    return this.call("POST", "/v1/delete", {}, { before: batch });
+  }
+
+  /** How much of the tenant's past is deleted. */
+  deleted(): Promise<Deleted> {
+    return this.call("GET", "/v1/deleted");
+  }
+
+  /** What the tenant has used on the days from `from` and before `until`, each as 2027-01-31 in UTC. An operator gets each tenant's. */
+  usage({ from, until, tenant }: { from?: string; until?: string; tenant?: string } = {}): Promise<Usage[]> {
+    return this.call("GET", "/v1/usage", { from, until, tenant });
   }
 
   async #begin(verb: string, batch: number): Promise<Generation> {

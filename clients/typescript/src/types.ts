@@ -142,6 +142,27 @@ export interface components {
          * @enum {string}
          */
         Credit: "used" | "used_hedge" | "spare" | "redone" | "late" | "forfeited" | "unchecked";
+        /** @description How much of a tenant's past is deleted, in all its generations. */
+        Deleted: {
+            /**
+             * Format: int64
+             * @description Every batch below this one.
+             */
+            before_batch: number;
+            /**
+             * Format: int64
+             * @description Every span below this one.
+             */
+            before_span: number;
+        };
+        /** @description What a tenant wants deleted. */
+        Deletion: {
+            /**
+             * Format: int64
+             * @description The first batch to keep.
+             */
+            before: number;
+        };
         /** @description Asks that some workers get no new work. */
         Drain: {
             /**
@@ -963,6 +984,36 @@ export interface components {
             /** @description Slices that are durable, and need not be sent again. */
             slices: components["schemas"]["SliceName"][];
         };
+        /** @description The sum of one tenant's receipts. */
+        Usage: {
+            /**
+             * Format: int64
+             * @description The batches that a run of their own has proved.
+             */
+            batches: number;
+            /**
+             * Format: int64
+             * @description The rows of those batches and spans, with their padding.
+             */
+            gates: number;
+            /**
+             * Format: int64
+             * @description The spans that one has.
+             */
+            spans: number;
+            /** @description Its name. */
+            tenant: string;
+            /**
+             * Format: int64
+             * @description The runs that failed, or were cancelled or withdrawn.
+             */
+            unproved_runs: number;
+            /**
+             * Format: int64
+             * @description What workers have earned in all its runs, in microseconds of one core.
+             */
+            worker_us: number;
+        };
         /** @description One entry of the feed of verdicts. */
         VerdictSummary: {
             /**
@@ -1118,6 +1169,8 @@ export type CellStatus = components['schemas']['CellStatus'];
 export type CircuitInfo = components['schemas']['CircuitInfo'];
 export type Confidence = components['schemas']['Confidence'];
 export type Credit = components['schemas']['Credit'];
+export type Deleted = components['schemas']['Deleted'];
+export type Deletion = components['schemas']['Deletion'];
 export type Drain = components['schemas']['Drain'];
 export type Drained = components['schemas']['Drained'];
 export type ErrorCode = components['schemas']['ErrorCode'];
@@ -1164,6 +1217,7 @@ export type TenantDemand = components['schemas']['TenantDemand'];
 export type Timeline = components['schemas']['Timeline'];
 export type Turn = components['schemas']['Turn'];
 export type UploadStatus = components['schemas']['UploadStatus'];
+export type Usage = components['schemas']['Usage'];
 export type VerdictSummary = components['schemas']['VerdictSummary'];
 export type Waiting = components['schemas']['Waiting'];
 export type Withdrawn = components['schemas']['Withdrawn'];

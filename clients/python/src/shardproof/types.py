@@ -126,6 +126,32 @@ What became of a request, for the purpose of pay.
 """
 
 
+class Deleted(TypedDict):
+    """
+    How much of a tenant's past is deleted, in all its generations.
+    """
+
+    before_batch: int
+    """
+    Every batch below this one.
+    """
+    before_span: int
+    """
+    Every span below this one.
+    """
+
+
+class Deletion(TypedDict, closed=True):
+    """
+    What a tenant wants deleted.
+    """
+
+    before: int
+    """
+    The first batch to keep.
+    """
+
+
 class Drain(TypedDict, closed=True):
     """
     Asks that some workers get no new work.
@@ -801,6 +827,37 @@ class UploadStatus(TypedDict):
     slices: list[SliceName]
     """
     Slices that are durable, and need not be sent again.
+    """
+
+
+class Usage(TypedDict):
+    """
+    The sum of one tenant's receipts.
+    """
+
+    batches: int
+    """
+    The batches that a run of their own has proved.
+    """
+    gates: int
+    """
+    The rows of those batches and spans, with their padding.
+    """
+    spans: int
+    """
+    The spans that one has.
+    """
+    tenant: str
+    """
+    Its name.
+    """
+    unproved_runs: int
+    """
+    The runs that failed, or were cancelled or withdrawn.
+    """
+    worker_us: int
+    """
+    What workers have earned in all its runs, in microseconds of one core.
     """
 
 

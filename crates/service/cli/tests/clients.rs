@@ -156,6 +156,7 @@ async fn install_and_use(install: &str, program: &str) {
 
     tenant.run(&format!("{program} rewind {circuit}")).await;
     tenant.run(&format!("{program} spans {circuit}")).await;
+    tenant.run(&format!("{program} delete")).await;
 }
 
 #[tokio::test]
