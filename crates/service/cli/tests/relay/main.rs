@@ -4,6 +4,7 @@ mod bad_nodes;
 mod circom;
 mod circuits;
 mod deleted;
+mod live;
 #[path = "../common/node.rs"]
 mod node;
 mod nodes;

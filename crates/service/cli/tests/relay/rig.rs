@@ -23,7 +23,7 @@ use tokio::net::{TcpListener, TcpStream};
 const BINARY: &str = env!("CARGO_BIN_EXE_shardproof");
 const STEPS: u64 = 8;
 const GATES: u64 = 1 << 10;
-const PATIENCE: Duration = Duration::from_secs(120);
+pub const PATIENCE: Duration = Duration::from_secs(120);
 
 pub fn in_repository(path: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../../..").join(path)
@@ -217,29 +217,44 @@ impl Rig {
 
     /// With no workers, and two coordinators on etcd and Garage.
     pub async fn start_replicated(gates: u64) -> Self {
-        Self::start_with(Anvil::start, gates, 0, 2).await
+        Self::start_with(Anvil::start, gates, 0, (2, 1)).await
+    }
+
+    /// The same with two cells. Another tenant has the first.
+    pub async fn start_in_the_second_cell() -> Self {
+        Self::start_with(Anvil::start, 4 * GATES, 0, (2, 2)).await
     }
 
     async fn start_on(node: impl AsyncFn(&Path) -> Anvil, gates: u64, workers: usize) -> Self {
-        Self::start_with(node, gates, workers, 1).await
+        Self::start_with(node, gates, workers, (1, 1)).await
     }
 
     async fn start_with(
         node: impl AsyncFn(&Path) -> Anvil,
         gates: u64,
         workers: usize,
-        coordinators: usize,
+        (coordinators, cells): (usize, u32),
     ) -> Self {
         let folder = tempfile::tempdir().unwrap();
         let (dir, binary) = (folder.path(), Path::new(BINARY));
         let setup = OneMachine::new(binary, dir).setup(gates).unwrap();
-        let config = ClusterConfig::new(binary, dir, setup, vec!["tollgate".into()]);
-        let cluster = Cluster::start(ClusterConfig { coordinators, ..config }).await.unwrap();
+        let config = ClusterConfig::new(
+            binary,
+            dir,
+            setup,
+            ["tollgate", "staging"].map(String::from).into(),
+        );
+        let cluster =
+            Cluster::start(ClusterConfig { coordinators, cells, ..config }).await.unwrap();
         cluster.fleet.add(vec![Role::Worker; workers]).unwrap();
         let client = Client::new(cluster.tenant("tollgate").unwrap()).unwrap();
 
         let generator = Generator::new(Kind::Rollup, GATES, 1).unwrap();
         generator.write_circuit(dir.join("circuit")).unwrap();
+        if cells > 1 {
+            let first = Client::new(cluster.tenant("staging").unwrap()).unwrap();
+            first.register(&dir.join("circuit"), None, |_| ()).await.unwrap();
+        }
         let circuit = client.register(&dir.join("circuit"), None, |_| ()).await.unwrap().id;
         let witness = |step| generator.write_witness(step, dir.join(format!("{step}.wtns")));
         let roots = (0..STEPS).map(|step| witness(step).unwrap().public(2).unwrap()).collect();
