@@ -25,7 +25,14 @@ Sending to all matters for [the fence](bugs/restarted-relay-leaves-a-withdrawn-p
 
 A look that finds the block at which there was nothing to do is one call. Proofs come by a long poll of the service, so none waits for the pause.
 
-IDLE
+These are the calls that anvil logged in each minute after one post, with 12 s blocks and 12 confirmations. Each is one run.
+
+| minute | 1 | 2 | 3, accepted | 4 | 6 | 9 |
+|---|---:|---:|---:|---:|---:|---:|
+| before | 731 | 711 | 758 | 833 | 826 | 833 |
+| now | 163 | 57 | 71 | 33 | 23 | 16 |
+
+So an idle day takes about 23,000 calls in place of 1.2 million. For an hour after it learns of a rewind, the relay stays at 2 s.
 
 ## A change of circuit
 

@@ -86,7 +86,8 @@ impl<C: Contract> Relay<'_, C> {
                 self.read_again();
                 bail!(
                     "the contract lacks a lost or deleted {noun} before {noun} {first}. Submit its \
-                     statement again, as a new batch",
+                     statement again, as a new batch. After a restore, you can also rewind to the \
+                     first lost batch, and submit the rest again",
                     noun = self.client.noun()
                 );
             }
