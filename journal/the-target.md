@@ -181,7 +181,7 @@ The first had a median of 9.2 s in all, and 62% within 10 s. The last two were s
 | 77 | 1 to 4.6 of the coordinator's | 3 to 5 | 86 to 100% | 34 s | 2.3 |
 
 A request still costs the core thread 0.14 ms on a quiet host, so a leader makes about 7,000 a second. A service of several cells now cuts a circuit so that its leader keeps up with all its workers, which gives 39 chunks here.
-One cell keeps the fine cut. A lone job took about 3.2 s with either, but its keys were cold, and without IFMA its steps are 2.5 times as long.
+One cell kept the fine cut, and now [does so up to 256 workers](default-cut.md). A lone job took about 3.2 s with either, but its keys were cold, and without IFMA its steps are 2.5 times as long.
 
 **One slow member of a store tripled every barrier,** though two would have made a quorum. A third of the requests went through it, and each mark's listing waited for it.
 Now a member whose probes take over twice the median's time, plus 5 ms, is asked last, and that listing does without it. Other listings still hear every node, since a restore wants even a blob that only one has.
