@@ -17,10 +17,12 @@ use crate::{
 
 #[derive(Default)]
 pub struct Census {
-    /// Those whom placement may use: the proven, and then the strangers in the order of their turns.
-    /// Each comes with the capacity of the pool up to it.
+    /// Those whom placement may use: the proven, those on probation, and then the other strangers in
+    /// the order of their turns. Each comes with the capacity of the pool up to it.
     pool: Vec<(Address, Capacity)>,
     proven: usize,
+    /// With those on probation.
+    known: usize,
     /// How many proofs ago the median proven worker was proven.
     pub seniority: u64,
     /// The share of the workers who have nothing to compute.
@@ -47,10 +49,10 @@ pub struct Capacity {
 
 impl Census {
     /// Identities are free, so a run of so many chunks considers only some of the strangers: half
-    /// as many as are proven, or as many as it needs.
+    /// as many as are known, or as many as it needs.
     pub fn pool_size(&self, chunks: usize) -> usize {
-        let strangers = self.proven.div_ceil(2).max(chunks.saturating_sub(3 * self.proven));
-        self.proven.saturating_add(strangers).min(self.pool.len())
+        let strangers = self.known.div_ceil(2).max(chunks.saturating_sub(3 * self.known));
+        self.known.saturating_add(strangers).min(self.pool.len())
     }
 
     /// That of the pool. While nobody is proven, it has every stranger.
@@ -60,6 +62,14 @@ impl Census {
 
     pub fn capacity(&self, chunks: usize) -> Capacity {
         self.pool[..self.pool_size(chunks)].last().map(|(_, sum)| *sum).unwrap_or_default()
+    }
+}
+
+impl Worker {
+    /// A stranger who has answered, and left nothing to others, stays in the pool until a proof or a
+    /// verdict settles it. At the back of the line, its keys would serve no other job until then.
+    fn is_on_probation(&self) -> bool {
+        self.measured.answered > 0 && self.measured.arrears == 0
     }
 }
 
@@ -73,8 +83,13 @@ impl Fleet {
         shuffled(self.census.pool_size(chunks), lot).map(|at| self.census.pool[at].0)
     }
 
-    /// The strangers, from the one who has waited longest.
+    /// The strangers who are not on probation, from the one who has waited longest.
     pub fn line(&self) -> impl Iterator<Item = Address> {
+        self.census.pool[self.census.known..].iter().map(|(worker, _)| *worker)
+    }
+
+    /// The same, after those who are.
+    pub fn whole_line(&self) -> impl Iterator<Item = Address> {
         self.census.pool[self.census.proven..].iter().map(|(worker, _)| *worker)
     }
 
@@ -125,20 +140,22 @@ impl Scheduler {
             let stays = worker.is_usable(fleet.holds_strangers) && !worker.is_leaving;
             if stays && worker.is_heard(now) == is_any_heard {
                 let since = worker.proven_since.unwrap_or(worker.waiting_since);
-                order.push((!worker.is_proven(), since, *address, at));
+                let is_in_line = !worker.is_proven() && !worker.is_on_probation();
+                order.push((!worker.is_proven(), is_in_line, since, *address, at));
             }
         }
         order.sort_unstable();
 
         let census = &mut fleet.census;
         census.proven = order.partition_point(|(is_stranger, ..)| !is_stranger);
+        census.known = order.partition_point(|(_, is_in_line, ..)| !is_in_line);
         let median = order[..census.proven].get(census.proven / 2);
-        census.seniority = median.map_or(0, |it| fleet.standing.proofs.saturating_sub(it.1));
+        census.seniority = median.map_or(0, |it| fleet.standing.proofs.saturating_sub(it.2));
         census.pool.clear();
         census.has_missed_some = false;
         let counted = if census.proven > 0 { census.proven } else { order.len() };
         let (mut sum, mut idle, mut threads) = (Capacity::default(), 0, Vec::new());
-        for (place, (_, _, address, at)) in order.into_iter().enumerate() {
+        for (place, (.., address, at)) in order.into_iter().enumerate() {
             let worker = &mut fleet.workers[at];
             worker.place = Some(place);
             sum.speed += 1.0 / worker.slowness(self.busy);

@@ -3,6 +3,10 @@
 //! Each chunk of a circuit in use is kept on a few workers, so that a hedge seldom waits for a
 //! download. Workers who are near and fast keep more than others. Only a few download at a time, so that a thousand who join do not swamp the store.
 //! A busy circuit gets further copies from placement, once its holders are far or crowded.
+//!
+//! A cell with no jobs also *stocks* the strangers who wait in line. A sudden load then finds its keys
+//! all over the fleet, and not on the few workers who were first. Strangers may claim keys that
+//! they lack, so with a job in hand only the copies in its pool count.
 
 use alloc::{
     collections::{BTreeMap, VecDeque},
@@ -24,6 +28,11 @@ use crate::{
     },
     worker::{Owed, Worker},
 };
+
+/// Stocking gives each worker a chunk of each circuit, up to so many times the usual copies.
+const MOST_STOCK: usize = 4;
+/// The pool for a run of so many chunks has all workers.
+const EVERYBODY: usize = usize::MAX;
 
 /// What is kept of a circuit from run to run.
 pub struct Cut {
@@ -149,7 +158,10 @@ impl Scheduler {
             cut.is_in_rota = self.rota.cuts.len() < CUTS || self.now < cut.used + RETENTION;
             if cut.is_in_rota {
                 self.rota.cuts.push_back(id);
-                free -= self.prefetch_cut(id, free);
+                let (chunks, is_idle) = (cut.keys.chunks.len(), self.runs.is_empty());
+                let census = &self.fleet.census;
+                let stocks = is_idle && census.pool_size(chunks) < census.pool_size(EVERYBODY);
+                free -= self.prefetch_cut(id, if stocks { EVERYBODY } else { chunks }, free);
             }
         }
     }
@@ -159,9 +171,8 @@ impl Scheduler {
     }
 
     /// How many of the pool have or await each chunk's keys, and how many chunks each of them has.
-    fn copies(&self, cut: &Cut) -> (Vec<usize>, Table<Address, usize>) {
+    fn copies(&self, cut: &Cut, pool: usize) -> (Vec<usize>, Table<Address, usize>) {
         let (mut copies, mut held) = (vec![0; cut.keys.chunks.len()], Table::default());
-        let pool = self.fleet.census.pool_size(copies.len());
         for (copies, keys) in copies.iter_mut().zip(&*cut.keys.chunks) {
             for (address, worker) in
                 self.fleet.holders(keys).filter_map(|at| Some((at, self.fleet.usable(&at)?)))
@@ -176,26 +187,34 @@ impl Scheduler {
         (copies, held)
     }
 
-    /// Gives at most so many orders, and returns how many.
-    fn prefetch_cut(&mut self, id: Digest, most: usize) -> usize {
+    /// Gives at most so many orders to the pool for a run of this `size`, and returns how many.
+    fn prefetch_cut(&mut self, id: Digest, size: usize, most: usize) -> usize {
         let (cut, cuts) = (&self.cuts[&id], self.rota.cuts.len());
-        let (chunks, (mut copies, held)) = (cut.keys.chunks.len(), self.copies(cut));
+        let (chunks, workers) = (cut.keys.chunks.len(), self.fleet.census.pool_size(size));
+        let (mut copies, held) = self.copies(cut, workers);
         let is_quiet = cuts > CUTS && self.now > cut.used + LULL;
-        let wanted = if is_quiet { self.tuning.key_copies.min(2) } else { self.tuning.key_copies };
+        let usual = self.tuning.key_copies;
+        let wanted = match size {
+            _ if is_quiet => usual.min(2),
+            EVERYBODY => (workers / chunks).clamp(usual, MOST_STOCK * usual),
+            _ => usual,
+        };
         self.work += copies.iter().sum::<usize>() as u64;
         // In a small fleet everybody keeps a share. In a large one that would be far more copies.
-        let is_large = self.fleet.census.pool_size(chunks) > chunks + SMALL_POOL;
+        let is_large = workers > chunks + SMALL_POOL;
         let enough = if is_large { wanted } else { usize::MAX };
         if copies.iter().all(|&copies| copies >= enough) {
             return 0;
         }
-        let drawn = self.fleet.draw_from_pool(chunks, self.rng.random()).take(chunks + SMALL_POOL);
-        let pool = self.fleet.in_pool(chunks, drawn);
+        let drawn = self.fleet.draw_from_pool(size, self.rng.random()).take(chunks + SMALL_POOL);
+        let pool = self.fleet.in_pool(size, drawn);
         let chunk_bytes = cut.keys.chunks[0].iter().map(|key| key.bytes).sum::<u64>().max(1);
         let worth = |worker: &Worker| {
             (1e6 / worker.slowness(self.busy) / self.distance(worker)) as usize + 1
         };
         let all: usize = pool.iter().map(|(_, worker)| worth(worker)).sum();
+        // The stock is for the whole fleet, and not only for those who were drawn.
+        let all = if size == EVERYBODY { all * workers / pool.len().max(1) } else { all };
         let mut wanting = Vec::new();
         let is_free =
             |it: &Worker| it.prefetch.order.is_none() && self.now >= it.measured.failed_orders.1;

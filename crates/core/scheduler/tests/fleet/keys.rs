@@ -240,3 +240,65 @@ fn workers_who_fetch_nothing_keep_no_job_from_starting() {
     rig.wait(10 * SECOND);
     assert!(rig.sent.iter().any(|it| it.batch == 1), "it waits beside an idle store");
 }
+
+/// For each worker that is told to, how many keys it fetches in five seconds.
+fn prefetched(rig: &mut Rig) -> BTreeMap<Address, usize> {
+    let mut fetched = BTreeMap::new();
+    for _ in 0..50 {
+        rig.wait(100 * MILLISECOND);
+        for command in std::mem::take(&mut rig.commands) {
+            let Command::Prefetch { worker, keys } = command else { continue };
+            *fetched.entry(worker).or_default() += keys.len();
+            rig.scheduler.cache_changed(
+                worker,
+                &Vec::from_iter(keys.iter().map(|it| it.digest)),
+                &[],
+            );
+        }
+    }
+    fetched
+}
+
+fn with_a_circuit(proven: usize, workers: usize) -> Rig {
+    let mut rig = Rig::new(Tuning::default(), 16, proven);
+    (0..workers).for_each(|number| _ = rig.join_with(number, Habit::Answers, 0..0, Vec::new()));
+    let chunks = (0..16).map(|chunk| vec![key(chunk)]).collect();
+    rig.scheduler.expect(&Keys { cut: Default::default(), chunks });
+    rig
+}
+
+#[test]
+fn an_idle_cell_stocks_its_strangers_and_a_crowd_of_them_gets_only_so_many_copies() {
+    for proven in [0, 8] {
+        let fetched = prefetched(&mut with_a_circuit(proven, 100));
+        assert!(fetched.len() > 60, "{} have keys", fetched.len());
+        let fetched = prefetched(&mut with_a_circuit(proven, 1000));
+        assert_eq!(fetched.values().sum::<usize>(), 16 * 16);
+    }
+}
+
+#[test]
+fn strangers_far_back_in_the_line_who_claim_every_key_keep_none_from_a_jobs_pool() {
+    let mut rig = with_a_circuit(8, 12);
+    rig.wait(MILLISECOND);
+    (12..30).for_each(|number| _ = rig.join(number, Habit::Sits));
+    let job = rig.submit("north", 0);
+    (job.is_acknowledged, job.wanted) = (false, BTreeSet::new());
+    let fetched = prefetched(&mut rig);
+    assert!((0..8).all(|number| fetched.contains_key(&address(number))), "{fetched:?}");
+}
+
+#[test]
+fn strangers_who_have_answered_serve_the_next_job_with_their_keys_before_any_proof() {
+    let mut rig = Rig::new(Tuning::default(), 8, 0);
+    for number in 0..40 {
+        rig.join_with(number, Habit::Answers, 0..if number < 8 { 8 } else { 0 }, Vec::new());
+        rig.wait(MILLISECOND);
+    }
+    rig.wait(SECOND);
+    rig.prove(0);
+    rig.wait(100 * MILLISECOND);
+    rig.prove(1);
+    let asked = rig.shares(|it| it.batch == 1 && it.barrier == 1);
+    assert!(asked.keys().all(|it| (0..8).any(|first| *it == address(first))), "{asked:?}");
+}
