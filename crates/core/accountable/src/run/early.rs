@@ -8,6 +8,11 @@
 //! If no lie is older than the last barrier on record, the attempt is *cut short*. The next one keeps
 //! every other answer on record, so its proof or its blame judges them all. An older lie would
 //! discard answers that only their openings can check, so the attempt then goes on to its end.
+//!
+//! A verdict in another run holds the next barrier back too, while the convict's chunks are replayed.
+//! Any lie of its own then cuts the attempt short, or one key would cost each of its jobs a whole
+//! attempt. The answers that this discards follow a false challenge, so they can spoil nothing, and
+//! the audit samples them.
 
 use alloc::{
     collections::{BTreeMap, BTreeSet},
@@ -21,7 +26,7 @@ use shardproof_prover::Combiner;
 use super::{
     Finding, Next, Onward, Record, Run,
     blame::{Attempt, TRIALS_AT_ONCE},
-    computation::{Kind, Passed, Purpose},
+    computation::{Passed, Purpose},
 };
 use crate::Address;
 
@@ -31,6 +36,9 @@ pub(crate) struct Early {
     next: Arc<Combiner>,
     /// Those whose chunks are all replayed.
     tried: BTreeSet<Address>,
+    /// Those of them who were convicted before, and whether one has lied here too.
+    convicts: BTreeSet<Address>,
+    has_convicts_lie: bool,
     chunks: BTreeMap<u32, Option<(usize, Bytes)>>,
     pending: usize,
     /// False once a replay has lacked its inputs, or has convicted somebody else.
@@ -47,32 +55,64 @@ impl Run {
         self.early.is_some()
     }
 
-    /// For the barrier that has just been combined. Later attempts have colluders, and gain little.
-    pub(super) fn may_blame_early(&self) -> bool {
-        let (barrier, plan) = (self.passed.len() - 1, &self.assignment.plan);
-        // Without lanes, the first check follows two commitments, and garbage begins at the first.
-        let is_too_late = plan.helper_barrier() == 1 && barrier == 2;
-        let is_new = self.journal.passed.len() == barrier && self.journal.lost.is_empty();
-        // Another liar may lie later on, and then needs an attempt of its own.
-        is_new && !is_too_late && self.journal.attempt() == 1 && self.max_attempts > 2
+    /// The worker that it has just [struck](Self::strike) was convicted in another run.
+    pub fn hear_verdict(&mut self) {
+        self.has_heard_verdict = true;
     }
 
-    pub(super) fn blame_early(&mut self, record: Record, next: Arc<Combiner>) {
-        let (tried, chunks, pending) = Default::default();
-        self.early = Some(Early { record, next, tried, chunks, pending, is_conclusive: true });
-        self.compute(Kind::Locate(self.passed.clone()));
+    /// At the barrier that has just been combined.
+    pub(super) fn may_be_cut_short(&self) -> bool {
+        let is_new = self.journal.passed.len() + 1 == self.passed.len();
+        // Another liar may lie later on, and then needs an attempt of its own.
+        is_new && self.journal.lost.is_empty() && self.journal.attempt() + 1 < self.max_attempts
+    }
+
+    /// Whether to look for the chunks that have failed its check.
+    pub(super) fn may_locate(&self) -> bool {
+        // Without lanes, the first check follows two commitments, and garbage begins at the first.
+        let is_too_late = self.assignment.plan.helper_barrier() == 1 && self.passed.len() == 3;
+        !is_too_late && self.journal.attempt() == 1
+    }
+
+    /// After a verdict elsewhere, the convicts who have answered here.
+    pub(super) fn convicts_to_replay(&mut self) -> BTreeSet<Address> {
+        // Later on, colluders could time their verdicts to cost an attempt each.
+        if !core::mem::take(&mut self.has_heard_verdict) || self.journal.attempt() > 1 {
+            return BTreeSet::new();
+        }
+        let all = (0..self.assignment.chunks()).flat_map(|chunk| signers(&self.passed, chunk));
+        all.filter(|it| self.convicts.contains(it)).collect()
+    }
+
+    pub(super) fn hold_back(
+        &mut self,
+        record: Record,
+        next: Arc<Combiner>,
+        convicts: BTreeSet<Address>,
+    ) {
+        self.early = Some(Early {
+            record,
+            next,
+            tried: convicts.clone(),
+            convicts,
+            has_convicts_lie: false,
+            chunks: BTreeMap::new(),
+            pending: 0,
+            is_conclusive: true,
+        });
     }
 
     pub(super) fn located(&mut self, misfits: Vec<u32>) {
-        let latest = &self.passed[self.passed.len() - 2..];
-        let tried = BTreeSet::from_iter(misfits.into_iter().flat_map(|it| signers(latest, it)));
+        let latest = &self.passed[self.passed.len().saturating_sub(2)..];
+        let early = self.early.as_mut().expect("a barrier is held back");
+        early.tried.extend(misfits.into_iter().flat_map(|it| signers(latest, it)));
+        let tried = &early.tried;
         let is_theirs = |&chunk: &u32| signers(&self.passed, chunk).any(|it| tried.contains(&it));
         let mut chunks = Vec::from_iter((0..self.assignment.chunks()).filter(is_theirs));
         if chunks.len() > TRIALS_AT_ONCE {
             chunks.clear();
         }
-        let early = self.early.as_mut().expect("it has asked");
-        (early.tried, early.pending) = (tried, chunks.len());
+        early.pending = chunks.len();
         for chunk in chunks {
             let attempt = Attempt { assignment: &self.assignment, passed: &self.passed };
             self.compute(attempt.trial(chunk, Purpose::Early));
@@ -89,6 +129,7 @@ impl Run {
         let early = self.early.as_mut().expect("it waits for all its trials");
         early.pending -= 1;
         early.is_conclusive &= liars.iter().all(|liar| early.tried.contains(liar));
+        early.has_convicts_lie |= liars.iter().any(|liar| early.convicts.contains(liar));
         early.chunks.insert(chunk, wrong);
         self.set_aside.extend(liars);
         self.conclude_early();
@@ -103,10 +144,10 @@ impl Run {
 
     fn conclude_early(&mut self) {
         let Some(early) = self.early.take_if(|it| it.pending == 0) else { return };
-        let Early { record, next, mut chunks, is_conclusive, .. } = early;
+        let Early { record, next, mut chunks, is_conclusive, has_convicts_lie, .. } = early;
         let held = self.passed.len() - 1;
         let first = chunks.values().flatten().map(|(barrier, _)| *barrier).min();
-        if !first.is_some_and(|first| is_conclusive && first + 1 >= held) {
+        if !first.is_some_and(|first| is_conclusive && (has_convicts_lie || first + 1 >= held)) {
             return self.save(vec![record], Next(Onward::Ask(next)));
         }
         // The held barrier goes on record even if its challenge was false. Its answers are then

@@ -307,9 +307,10 @@ impl Journal {
         (0..findings.chunks.len() as u32).filter(is_open).collect()
     }
 
-    /// Whether blame ended the first attempt before it had passed so many barriers.
-    pub(crate) fn began_with_early_blame(&self, barriers: usize) -> bool {
-        self.failed.first().is_some_and(|it| it.entries.len() < barriers && it.liars().count() > 0)
+    /// The lengths of the attempts that blame ended before they had passed so many barriers.
+    pub(crate) fn cut_short(&self, barriers: usize) -> impl Iterator<Item = usize> {
+        let blamed = self.failed.iter().filter(|it| it.liars().next().is_some());
+        blamed.map(|it| it.entries.len()).filter(move |&passed| passed < barriers)
     }
 
     /// The lost replies to this request, the latest first.

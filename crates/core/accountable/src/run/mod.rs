@@ -70,6 +70,8 @@ pub struct Run {
     early: Option<Early>,
     /// Whether that has ended the attempt, and the next has not begun.
     is_cut_short: bool,
+    /// Whether another run has convicted somebody since the last barrier passed.
+    has_heard_verdict: bool,
     /// Who last answered for each chunk.
     signers: Vec<Option<Address>>,
     /// By chunk, a signer who did not give its lost reply again, and the worker who computed it instead.
@@ -160,6 +162,7 @@ impl Run {
             blame: None,
             early: None,
             is_cut_short: false,
+            has_heard_verdict: false,
             set_aside: BTreeSet::new(),
             convicts: BTreeSet::new(),
             on_trial: BTreeSet::new(),
@@ -286,9 +289,18 @@ impl Run {
         };
         let head = Head::Passed { barrier, answers };
         let record = Record { head, body: Some(Body::Replies(entry)) };
+        let (may_cut, convicts) =
+            (records.is_empty() && self.may_be_cut_short(), self.convicts_to_replay());
         let next = match stand {
-            Stand::Doomed(combiner) if records.is_empty() && self.may_blame_early() => {
-                return self.blame_early(record, combiner);
+            Stand::Doomed(combiner) if may_cut && self.may_locate() => {
+                self.hold_back(record, combiner, convicts);
+                return self.compute(Kind::Locate(self.passed.clone()));
+            }
+            Stand::Asking(combiner) | Stand::Doomed(combiner)
+                if may_cut && !convicts.is_empty() =>
+            {
+                self.hold_back(record, combiner, convicts);
+                return self.located(Vec::new());
             }
             Stand::Asking(combiner) | Stand::Doomed(combiner) => Next(Onward::Ask(combiner)),
             Stand::Rejected => Next(Onward::Blame),
@@ -315,7 +327,7 @@ impl Run {
     }
 
     fn start_blame(&mut self) {
-        let first = 1 + u32::from(self.journal.began_with_early_blame(self.passed.len()));
+        let first = 1 + self.journal.cut_short(self.passed.len()).count() as u32;
         let depth = match self.journal.attempt() {
             attempt if attempt >= self.max_attempts => Depth::AtLimit,
             attempt if attempt == first => Depth::Frugal,

@@ -63,6 +63,8 @@ pub struct Bench {
     pub loses_bodies: bool,
     /// Whether trials that the run did not wait for end during its next blame, and not after the run.
     pub trials_end_in_blame: bool,
+    /// The barrier during which another run convicts this worker.
+    pub verdict_elsewhere: Option<(usize, u8)>,
     pub records: Vec<Record>,
     pub convicts: BTreeSet<Address>,
     /// The attempt, barrier and chunk of each request, but for repeats.
@@ -105,6 +107,7 @@ impl Bench {
             lifetime: usize::MAX,
             loses_bodies: false,
             trials_end_in_blame: false,
+            verdict_elsewhere: None,
             records: Vec::new(),
             convicts: BTreeSet::new(),
             asked: Vec::new(),
@@ -174,6 +177,13 @@ impl Bench {
             }
             let question = run.question().expect("the run is stuck");
             assert_eq!(run.is_blaming(), question.is_repeat);
+            if let Some((_, convict)) =
+                self.verdict_elsewhere.take_if(|it| it.0 == question.barrier)
+            {
+                self.convicts.insert(address(convict));
+                run.strike(address(convict));
+                run.hear_verdict();
+            }
             let (chunk, barrier, attempt) =
                 (question.wanted[0].chunk, question.barrier, run.journal().attempt());
             let (is_repeat, request) = (question.is_repeat, run.request(chunk).unwrap().1.clone());

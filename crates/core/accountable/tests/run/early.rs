@@ -5,7 +5,7 @@ use shardproof_circuit::generate::Kind;
 use shardproof_prover::{Answer, Schedule, fixture::Fixture};
 use shardproof_verifier::Fr;
 
-use crate::bench::{Bench, CHUNKS, HONEST, Says, address, answer, sign};
+use crate::bench::{Bench, CHUNKS, HONEST, Says, Turn, address, answer, sign};
 use crate::drawn_lies::truth;
 
 /// Two groups of two lanes in three ranges, with these barriers.
@@ -125,4 +125,48 @@ fn a_replay_that_lacks_its_inputs_puts_the_lie_on_record_and_lets_the_attempt_go
     assert_eq!((bench.records.len(), run.question().unwrap().barrier), (4, 4));
     bench.run(|_| (HONEST, Says::Truth)).unwrap();
     assert_eq!((bench.rewinds(), bench.convicts), (vec![3], [address(1)].into()));
+}
+
+/// Worker 1 holds these chunks, and another run convicts it during barrier 2.
+fn convicted_elsewhere(chunks: u32, says: Says, other: impl Fn(usize) -> Says) -> Bench {
+    let mut bench = Bench { verdict_elsewhere: Some((2, 1)), ..Bench::new() };
+    let script = |turn: &Turn| match (turn.barrier, turn.chunk) {
+        (0, 0) => turn.by(1, says),
+        (_, chunk) if chunk < chunks => turn.by(1, Says::Truth),
+        (barrier, 7) => turn.by(2, other(barrier)),
+        _ => (HONEST, Says::Truth),
+    };
+    bench.run(script).unwrap();
+    bench
+}
+
+fn challenges(bench: &Bench) -> Vec<usize> {
+    bench.shown.values().map(|it| it.len()).collect()
+}
+
+#[test]
+fn a_verdict_in_another_run_ends_an_attempt_that_its_convict_has_spoiled_at_the_next_barrier() {
+    let bench = convicted_elsewhere(2, Says::Garbage, |_| Says::Truth);
+    assert_eq!((bench.rewinds(), &bench.read), (vec![0], &vec![0, 1]));
+    assert_eq!(challenges(&bench)[..4], [1, 2, 2, 1]);
+    assert_eq!(bench.asked.len(), CHUNKS as usize * (bench.barriers() + 2));
+}
+
+#[test]
+fn it_costs_no_attempt_and_shows_no_other_challenge_where_the_convict_told_the_truth() {
+    let bench = convicted_elsewhere(2, Says::Truth, |_| Says::Truth);
+    assert_eq!((bench.rewinds(), &bench.read), (vec![], &vec![0, 1]));
+    assert_eq!(challenges(&bench), vec![1; bench.barriers()]);
+}
+
+#[test]
+fn nor_any_replay_if_the_convict_has_many_chunks() {
+    assert!(convicted_elsewhere(5, Says::Truth, |_| Says::Truth).read.is_empty());
+}
+
+#[test]
+fn another_liars_answer_that_outlives_such_an_attempt_is_judged_in_the_next() {
+    let other = |barrier| if barrier == 0 { Says::Garbage } else { Says::Truth };
+    let bench = convicted_elsewhere(1, Says::Garbage, other);
+    assert_eq!((bench.rewinds(), bench.convicts), (vec![0, 0], [1, 2].map(address).into()));
 }

@@ -70,7 +70,12 @@ impl Proving {
             self.release_convict(worker);
             self.emit(Event::Convicted(record));
             for id in self.runs.keys().copied().collect::<Vec<_>>() {
-                self.with_run(id, |run| run.strike(worker));
+                self.with_run(id, |it| {
+                    it.strike(worker);
+                    if id != *run {
+                        it.hear_verdict();
+                    }
+                });
             }
         }
     }
