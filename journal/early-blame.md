@@ -39,6 +39,8 @@ If no lie is older than the last barrier on record, the attempt is cut short. Ot
 
 No record has a new form. A full attempt after a short one is still blamed frugally.
 
+Later attempts are now [cut short too](bugs/marks-slow-blame.md#a-colluding-third), and a large run replays up to eight chunks.
+
 ## What it gains
 
 This is the mean time of the spoiled jobs in `simulate-fleet --workers 42 --chunks 39 --log-chunk 16 --upload-ms 1000 --scenario cheater --lie LIE`, over seeds 0 to 2. A clean job takes 2.44 s either way.

@@ -79,7 +79,20 @@ The third row is faster in this one run, but its limit falls to 6.69 s with the 
 ## A colluding third
 
 Ten keys spoil ten attempts of one job, which takes 32.1 to 34.5 s over seeds 0 to 4. The target is 30 s. The first table shows that it is missed even with no marks at all. It was met while blame kept a convict's other answers unchecked, which let one key spoil many attempts.
-`a_colluding_third_cannot_hold_a_full_size_job_for_thirty_seconds` is expected to fail, and another test holds it to 90 s.
+
+**Fixed since.** A trace of seed 0 had 6.5 s in the test of every chunk's wires at the second failure. Six attempts had a false round or table, and each ran on to its opening. [Early blame](../early-blame.md) left those alone, as it was for first attempts only, and for liars with four chunks.
+The colluder who answers first is a quick one, with more.
+
+| the first job, seconds | seed 0 | 1 | 2 | 3 | 4 |
+|---|---:|---:|---:|---:|---:|
+| before | 29.0 | 29.2 | 29.8 | 31.0 | 29.0 |
+| early blame in later attempts | 30.0 | 27.0 | | | |
+| **and for up to eight chunks,** as other blame has it | 24.1 | 23.7 | 24.4 | 23.8 | 24.0 |
+
+`a_colluding_third_cannot_hold_a_full_size_job_for_thirty_seconds` passes with its limit and seeds. **Our aim of 20 s is missed.** The rest is the test of the wires, and ten blames of about 0.9 s.
+
+- That test could wait until a lie in the wires shows, which would give about 17.5 s here. But a colluder could then hide one until the last attempt, and start the whole series again. We kept the test.
+- The gain is against lies that the next round shows. A colluder who keeps a lie up until the opening loses nothing, and can add short attempts, each for one more key. So a run is cut short only beyond every earlier cut, which bounds those to one for each barrier.
 
 ## With a new leader
 

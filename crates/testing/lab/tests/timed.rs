@@ -170,13 +170,11 @@ fn a_colluding_third_with_verified_work_cannot_hold_a_job_for_long() {
     assert!(small.attempts[0] > 2 && full.attempts[0] > 2, "{small:?} {full:?}");
 }
 
-/// It took 26 s while blame kept a convict's other answers unchecked.
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_colluding_third_cannot_hold_a_full_size_job_for_thirty_seconds() {
     for seed in 0..=4 {
         let figures = figures(Scenario::Sleepers, &format!("{FULL} --seed {seed}"));
-        assert!(slowest(&figures) <= 30.0, "known issue: it is over 30 s: {figures:?}");
+        assert!(slowest(&figures) <= 30.0, "it is over 30 s: {figures:?}");
     }
 }
 

@@ -25,7 +25,7 @@ use shardproof_prover::Combiner;
 
 use super::{
     Finding, Next, Onward, Record, Run,
-    blame::{Attempt, TRIALS_AT_ONCE},
+    blame::{Attempt, chunks_per_liar},
     computation::{Passed, Purpose},
 };
 use crate::Address;
@@ -71,7 +71,9 @@ impl Run {
     pub(super) fn may_locate(&self) -> bool {
         // Without lanes, the first check follows two commitments, and garbage begins at the first.
         let is_too_late = self.assignment.plan.helper_barrier() == 1 && self.passed.len() == 3;
-        !is_too_late && self.journal.attempt() == 1
+        // Liars could otherwise add a short attempt for each barrier to each whole one.
+        let mut earlier = self.journal.cut_short(self.assignment.plan.barriers().len());
+        !is_too_late && earlier.all(|passed| passed < self.passed.len())
     }
 
     /// After a verdict elsewhere, the convicts who have answered here.
@@ -109,7 +111,7 @@ impl Run {
         let tried = &early.tried;
         let is_theirs = |&chunk: &u32| signers(&self.passed, chunk).any(|it| tried.contains(&it));
         let mut chunks = Vec::from_iter((0..self.assignment.chunks()).filter(is_theirs));
-        if chunks.len() > TRIALS_AT_ONCE {
+        if chunks.len() > chunks_per_liar(self.assignment.chunks() as usize) {
             chunks.clear();
         }
         early.pending = chunks.len();

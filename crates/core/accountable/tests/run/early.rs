@@ -170,3 +170,25 @@ fn another_liars_answer_that_outlives_such_an_attempt_is_judged_in_the_next() {
     let bench = convicted_elsewhere(1, Says::Garbage, other);
     assert_eq!((bench.rewinds(), bench.convicts), (vec![0, 0], [1, 2].map(address).into()));
 }
+
+/// How many barriers each attempt asked. Each lie has its attempt, its barrier and its own liar and chunk.
+fn barriers_asked(lies: &[(u32, usize)]) -> Vec<usize> {
+    let mut bench = Bench::new();
+    let script = |turn: &Turn| match lies.get(turn.chunk as usize) {
+        Some(&lie) if lie == (turn.attempt, turn.barrier) => {
+            turn.by(1 + turn.chunk as u8, Says::Garbage)
+        }
+        _ => (100 + turn.chunk as u8, Says::Truth),
+    };
+    bench.run(script).unwrap();
+    assert_eq!(bench.convicts.len(), lies.len());
+    let last = |attempt| bench.asked.iter().filter(|it| it.0 == attempt).map(|it| it.1 + 1).max();
+    (1..).map_while(last).collect()
+}
+
+#[test]
+fn a_later_attempt_is_cut_short_too_but_only_beyond_every_earlier_cut() {
+    let all = Bench::new().barriers();
+    assert_eq!(barriers_asked(&[(1, 0), (2, 3), (3, 4)]), [all, 4, 5, all]);
+    assert_eq!(barriers_asked(&[(1, 0), (1, 4), (3, 3)]), [5, all, all, all]);
+}
