@@ -5,11 +5,14 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::sync::{Arc, OnceLock, Weak};
 use std::{process::Child, time::Duration};
 
+use rustix::time::{ClockId, clock_gettime};
 use shardproof_circuit::Witness;
 use wasmtime::Trap;
 
-use crate::{Calculator, Error, Input, instance::Instance, module::ENGINE};
+use crate::{Calculator, Error, Input, Sample, instance::Instance, module::ENGINE};
 
+/// How the reason begins if a calculator has used all its fuel.
+pub(crate) const ENDLESS: &str = "the calculator did not end";
 const LOOK_PERIOD: Duration = Duration::from_millis(50);
 
 /// Held by whoever waits for witnesses. Dropping it stops their calculation.
@@ -74,16 +77,22 @@ impl Calculator {
         progress: impl Fn() + Sync,
     ) -> Result<Vec<Witness>, Error> {
         side_by_side(inputs, threads, wanted, progress, || {
-            |number, input: &Input| self.one(number, input, wanted)
+            |number, input: &Input| self.one(number, input, wanted).map(|(witness, _)| witness)
         })
     }
 
+    /// Calculates a witness, as the sample for [`Tape::trace`](crate::Tape::trace).
+    pub fn sample(&self, input: &Input, wanted: &Wanted) -> Result<Sample, Error> {
+        self.one(0, input, wanted).map(|(witness, fuel)| Sample::new(input, &witness, fuel))
+    }
+
+    /// With the fuel that it took.
     pub(crate) fn one(
         &self,
         number: usize,
         input: &Input,
         wanted: &Wanted,
-    ) -> Result<Witness, Error> {
+    ) -> Result<(Witness, u64), Error> {
         self.run(number, wanted, |instance, len| instance.calculate(input, len))
     }
 
@@ -101,7 +110,7 @@ impl Calculator {
             let reason = match error.downcast_ref() {
                 Some(Trap::Interrupt) => return unwanted(),
                 Some(Trap::OutOfFuel) => {
-                    format!("the calculator did not end within {} instructions", self.fuel())
+                    format!("{ENDLESS} within {} instructions", self.fuel())
                 }
                 Some(trap) => format!("the calculator stopped at a {trap}"),
                 None => format!("{error:#}"),
@@ -141,6 +150,11 @@ pub(crate) fn side_by_side<H: FnMut(usize, &Input) -> Result<Witness, Error>>(
         work();
     });
     results.into_iter().filter_map(OnceLock::into_inner).collect()
+}
+
+/// The CPU time of this thread.
+pub(crate) fn thread_time() -> Duration {
+    Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).expect("it is positive")
 }
 
 fn unwanted() -> Error {

@@ -10,13 +10,13 @@ use std::process::{Child, ChildStdin, ChildStdout, ExitCode};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::{sync::Arc, time::Duration};
 
-use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use shardproof_circuit::Witness;
 
 use self::frames::Frames;
-use crate::batch::side_by_side;
+use crate::batch::{side_by_side, thread_time};
 use crate::compiler::{self, MachineCode};
+use crate::taping::Taping;
 use crate::{Bounds, Error, Input, Interest, Wanted, module::check_len};
 
 pub(crate) const ARGUMENT: &str = "run-calculator";
@@ -25,11 +25,13 @@ const MAX_REPORT_BYTES: usize = 1 << 20;
 /// What a pipe holds.
 const PIECE_BYTES: usize = 64 << 10;
 
-/// A compiled calculator of which this process runs nothing. Clones share it.
+/// A compiled calculator of which this process runs no machine code. Clones share it.
 #[derive(Clone)]
 pub struct Caged {
     code: Arc<MachineCode>,
     sizes: Sizes,
+    taping: Option<Arc<Taping>>,
+    runs_tape: bool,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -56,7 +58,39 @@ impl Caged {
         let Some(code) = MachineCode::compile(wasm, threads, wanted, bounds)? else {
             return Ok(None);
         };
-        Ok(Some(Self { sizes: Cage::start(&code, wanted)?.1, code: code.into() }))
+        Ok(Some(Self {
+            sizes: Cage::start(&code, wanted)?.1,
+            code: code.into(),
+            taping: None,
+            runs_tape: true,
+        }))
+    }
+
+    /// Has its module traced in a child, once it has given a witness. That may take so many `bytes`,
+    /// and so may all the tapes of this process together.
+    pub fn with_tape(self, wasm: &[u8], bytes: u64) -> Self {
+        Self { taping: Taping::in_service(wasm, bytes), ..self }
+    }
+
+    /// Whether it runs a tape by now.
+    pub fn has_tape(&self) -> bool {
+        self.runs_tape && self.taping.as_ref().is_some_and(|it| it.tape().is_some())
+    }
+
+    /// The same, but that it runs no tape. It may still start a trace.
+    pub fn untaped(&self) -> Self {
+        Self { runs_tape: false, ..self.clone() }
+    }
+
+    /// See [`OwnCalculator::confirms`](crate::OwnCalculator::confirms).
+    pub fn confirms(
+        &self,
+        input: &Input,
+        witness: &Witness,
+        wanted: &Wanted,
+    ) -> Result<bool, Error> {
+        let again = || Ok(self.in_one_child(wanted)(0, input)?.0);
+        self.taping.as_ref().map_or(Ok(true), |it| it.confirms(witness, again))
     }
 
     /// Whether its witnesses have as many values as a circuit takes.
@@ -72,10 +106,14 @@ impl Caged {
         threads: usize,
         wanted: &Wanted,
     ) -> Result<(Vec<Witness>, Duration), Error> {
-        let micros = &AtomicU64::new(0);
+        let (taped, time) = self.run_tape(inputs, threads, wanted);
+        let (taped, micros) = (&taped, &AtomicU64::new(time.as_micros() as u64));
         let hand = || {
-            let mut one = self.one_at_a_time(wanted);
-            move |number, input: &Input| {
+            let mut one = self.in_one_child(wanted);
+            move |number: usize, input: &Input| {
+                if let Some(Some(witness)) = taped.get(number) {
+                    return Ok(witness.clone());
+                }
                 let (witness, time) = one(number, input)?;
                 micros.fetch_add(time.as_micros() as u64, Relaxed);
                 Ok(witness)
@@ -85,9 +123,33 @@ impl Caged {
         Ok((witnesses, Duration::from_micros(micros.load(Relaxed))))
     }
 
-    /// Gives the witness and the CPU time of each numbered input, from one child. It must stay on
-    /// one thread.
+    fn run_tape(
+        &self,
+        inputs: &[Input],
+        threads: usize,
+        wanted: &Wanted,
+    ) -> (Vec<Option<Witness>>, Duration) {
+        self.taping
+            .as_ref()
+            .filter(|_| self.runs_tape)
+            .map(|it| it.run(inputs, threads, wanted))
+            .unwrap_or_default()
+    }
+
+    /// Gives the witness of each numbered input, with at most one child. It must stay on one thread.
     pub fn one_at_a_time(
+        &self,
+        wanted: &Wanted,
+    ) -> impl FnMut(usize, &Input) -> Result<Witness, Error> {
+        let mut one = self.in_one_child(wanted);
+        move |number, input| match self.run_tape(std::slice::from_ref(input), 1, wanted).0.pop() {
+            Some(Some(witness)) => Ok(witness),
+            _ => Ok(one(number, input)?.0),
+        }
+    }
+
+    /// With each witness comes its CPU time.
+    fn in_one_child(
         &self,
         wanted: &Wanted,
     ) -> impl FnMut(usize, &Input) -> Result<(Witness, Duration), Error> {
@@ -98,24 +160,26 @@ impl Caged {
                 None => cage.insert(Cage::start(&self.code, wanted)?.0),
             };
             let failed = |reason| Error::Failed { input: number, reason };
-            let (file, time) = match cage.ask(input.json().as_bytes(), bytes, wanted) {
+            let (file, (time, fuel)) = match cage.ask(input.json().as_bytes(), bytes, wanted) {
                 Err(Error::Failed { reason, .. }) => return Err(failed(reason)),
                 answer => answer?,
             };
             let witness = Witness::from_bytes(file).and_then(|it| it.check_values().and(Ok(it)));
-            Ok((witness.map_err(|error| failed(error.to_string()))?, time))
+            let witness = witness.map_err(|error| failed(error.to_string()))?;
+            self.taping.iter().for_each(|it| it.learn(input, &witness, fuel));
+            Ok((witness, time))
         }
     }
 
     /// The most memory that all the processes take, for so many witnesses on so many threads.
     pub fn calculating_bytes(&self, witnesses: usize, threads: usize) -> u64 {
-        let child = self.sizes.memory_bytes.min(1 << 32) + 2 * self.compiled_bytes();
+        let child = self.sizes.memory_bytes.min(1 << 32) + 2 * self.code.0.len() as u64;
         witnesses as u64 * Witness::file_bytes(self.sizes.witness_len) + threads as u64 * child
     }
 
-    /// The memory that its machine code and its data take.
+    /// The memory that its machine code and its data take, and its module until that is traced.
     pub fn compiled_bytes(&self) -> u64 {
-        self.code.0.len() as u64
+        self.code.0.len() as u64 + self.taping.as_ref().map_or(0, |it| it.waiting_bytes())
     }
 }
 
@@ -168,16 +232,15 @@ pub(crate) fn serve() -> wasmtime::Result<ExitCode> {
         memory_bytes: it.memory_bytes(),
     };
     report(out, calculator.clone().map(sizes))?;
-    let (calculator, spent) =
-        (calculator?, || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)));
+    let calculator = calculator?;
     loop {
-        let (input, before) = (Input::parse(&next()?)?.remove(0), spent()?);
+        let (input, before) = (Input::parse(&next()?)?.remove(0), thread_time());
         let mut file = BufWriter::with_capacity(PIECE_BYTES, Frames(&mut *out));
         let made = calculator
-            .run(0, &interest.wanted(), |it, len| it.write_witness(&input, len, &mut file));
+            .run(0, &interest.wanted(), |mut it, len| it.write_witness(&input, len, &mut file));
         file.flush()?;
         drop(file);
-        report(out, made.and(Ok(spent()? - before)))?;
+        report(out, made.map(|fuel| (thread_time() - before, fuel)))?;
     }
 }
 
@@ -189,13 +252,17 @@ fn report(out: &mut impl Write, outcome: Result<impl Serialize, Error>) -> io::R
 
 /// The child ends with its parent, and before it if the machine runs out of memory.
 pub(crate) fn die_first() -> io::Result<()> {
+    offer_to_die_first();
     #[cfg(target_os = "linux")]
-    {
-        // Some containers forbid this. The kernel then chooses by size.
-        let _ = std::fs::write("/proc/self/oom_score_adj", "1000");
-        rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL))?;
-    }
+    rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL))?;
     Ok(())
+}
+
+/// The child is the first to end if the machine runs out of memory.
+pub(crate) fn offer_to_die_first() {
+    // Some containers forbid this. The kernel then chooses by size.
+    #[cfg(target_os = "linux")]
+    let _ = std::fs::write("/proc/self/oom_score_adj", "1000");
 }
 
 /// Leaves this thread its open pipes, its own memory and the handling of traps.

@@ -7,11 +7,12 @@ use std::io::{self, Read, Write};
 use std::os::unix::process::ExitStatusExt;
 use std::process::{Child, Command, ExitCode, Output, Stdio};
 use std::sync::LazyLock;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use wasmtime::Module;
 
 use crate::module::{ENGINE, unusable};
-use crate::{Calculator, Error, Wanted, cage};
+use crate::{Calculator, Error, Wanted, cage, taping};
 
 const ARGUMENT: &str = "compile-calculator";
 /// The child's exit status if its output says why the file is invalid.
@@ -31,8 +32,16 @@ pub struct Bounds {
 /// What this very program has made with `precompile_module`, and passed on only through pipes.
 pub(crate) struct MachineCode(pub Vec<u8>);
 
-/// Does the work of [`Caged`](crate::Caged), if that has started this process.
+static CAN_HAVE_CHILDREN: AtomicBool = AtomicBool::new(false);
+
+/// Whether a copy of this program would do a child's work. That of a library's user would not.
+pub(crate) fn can_have_children() -> bool {
+    CAN_HAVE_CHILDREN.load(Relaxed)
+}
+
+/// Does the work of [`Caged`](crate::Caged) or of a tracer, if this process was started for that.
 pub fn serve_as_child() -> Option<ExitCode> {
+    CAN_HAVE_CHILDREN.store(true, Relaxed);
     let compile = || -> wasmtime::Result<_> {
         cage::die_first()?;
         // No thread can be started behind the lock.
@@ -53,6 +62,7 @@ pub fn serve_as_child() -> Option<ExitCode> {
     let status = match std::env::args_os().nth(1)?.to_str()? {
         ARGUMENT => compile(),
         cage::ARGUMENT => cage::serve(),
+        taping::ARGUMENT => taping::serve(),
         _ => return None,
     };
     Some(status.unwrap_or(ExitCode::FAILURE))
@@ -74,8 +84,11 @@ impl MachineCode {
         bounds: Bounds,
     ) -> Result<Option<Self>, Error> {
         Calculator::compiling_bytes(wasm).map(drop)?;
-        let Output { status, stdout, .. } = run_child(wasm, threads, wanted, bounds)
-            .map_err(|error| interrupted(error.to_string()))?;
+        let output = copy_of_this_program(ARGUMENT).and_then(|mut command| {
+            command.env("RAYON_NUM_THREADS", threads.to_string());
+            run_child(command, wasm, wanted, bounds)
+        });
+        let Output { status, stdout, .. } = output.map_err(|it| interrupted(it.to_string()))?;
         if status.success() {
             Ok(Some(Self(stdout)))
         } else if status.code() == Some(INVALID.into()) {
@@ -103,15 +116,18 @@ pub(crate) fn copy_of_this_program(argument: &str) -> io::Result<Command> {
     Ok(command)
 }
 
-fn run_child(wasm: &[u8], threads: usize, wanted: &Wanted, bounds: Bounds) -> io::Result<Output> {
-    let mut command = copy_of_this_program(ARGUMENT)?;
-    command.env("RAYON_NUM_THREADS", threads.to_string());
+pub(crate) fn run_child(
+    mut command: Command,
+    question: &[u8],
+    wanted: &Wanted,
+    bounds: Bounds,
+) -> io::Result<Output> {
     // A backtrace takes memory, just when there is none.
     let mut child = command.env("RUST_BACKTRACE", "0").spawn()?;
     let confined = confine(&child, bounds);
     if confined.is_ok() {
         // This fails only if the child has ended, and its status says why.
-        let _ = child.stdin.take().expect("it is piped").write_all(wasm);
+        let _ = child.stdin.take().expect("it is piped").write_all(question);
     }
     let (mut pipe, mut stdout) = (child.stdout.take().expect("it is piped"), Vec::new());
     drop(child.stdin.take());
@@ -121,7 +137,7 @@ fn run_child(wasm: &[u8], threads: usize, wanted: &Wanted, bounds: Bounds) -> io
 }
 
 #[cfg(target_os = "linux")]
-fn confine(child: &Child, Bounds { bytes, cpu_seconds }: Bounds) -> io::Result<()> {
+pub(crate) fn confine(child: &Child, Bounds { bytes, cpu_seconds }: Bounds) -> io::Result<()> {
     use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
     for (resource, most) in
         [(Resource::Data, bytes), (Resource::Cpu, cpu_seconds), (Resource::Core, 0)]
@@ -135,6 +151,6 @@ fn confine(child: &Child, Bounds { bytes, cpu_seconds }: Bounds) -> io::Result<(
 
 /// Only Linux lets one process set another's limits.
 #[cfg(not(target_os = "linux"))]
-fn confine(_: &Child, _: Bounds) -> io::Result<()> {
+pub(crate) fn confine(_: &Child, _: Bounds) -> io::Result<()> {
     Ok(())
 }

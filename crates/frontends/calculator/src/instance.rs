@@ -11,13 +11,14 @@ use wasmtime::{
     TypedFunc, UpdateDeadline, WasmResults, bail, ensure, format_err,
 };
 
+use crate::log::{self, Log};
 use crate::signals::{self, Signal};
 use crate::{Calculator, Input, Wanted, module::ENGINE};
 
 /// Of all the messages of one failure, which name each template on the way up to `main`.
 const MAX_MESSAGE_BYTES: usize = 600;
 /// A call out of the sandbox takes as long as so many instructions.
-const FUEL_A_CALL: u64 = 100;
+pub(crate) const FUEL_A_CALL: u64 = 100;
 /// circom's one table has an entry for each template.
 const MAX_TABLE_ELEMENTS: usize = 1 << 20;
 
@@ -26,6 +27,8 @@ pub(crate) struct Host {
     memory_bytes: u64,
     message: Vec<u8>,
     pub memory: Option<Memory>,
+    /// Without one, what the circuit logs is dropped.
+    pub log: Option<Log>,
 }
 
 pub(crate) struct Instance {
@@ -39,14 +42,13 @@ pub(crate) struct Instance {
     get_witness: TypedFunc<u32, ()>,
 }
 
-/// circom's imports, and our arithmetic. What a circuit logs is dropped.
+/// circom's imports, and our arithmetic.
 pub(crate) fn linker() -> Linker<Host> {
     let mut linker = Linker::new(&ENGINE);
-    let log = |mut caller: Caller<Host>| charge(&mut caller, FUEL_A_CALL);
     (linker.func_wrap("runtime", "exceptionHandler", exception))
         .and_then(|it| it.func_wrap("runtime", "printErrorMessage", keep_message))
-        .and_then(|it| it.func_wrap("runtime", "writeBufferMessage", log))
-        .and_then(|it| it.func_wrap("runtime", "showSharedRWMemory", log))
+        .and_then(|it| it.func_wrap("runtime", "writeBufferMessage", log::text))
+        .and_then(|it| it.func_wrap("runtime", "showSharedRWMemory", log::number))
         .and_then(crate::field::link)
         .expect("their names differ");
     linker
@@ -87,8 +89,10 @@ impl Instance {
         let memory_bytes = calculator.memory_bytes();
         let limits = StoreLimitsBuilder::new().memory_size(memory_bytes as usize);
         let limits = limits.tables(1).table_elements(MAX_TABLE_ELEMENTS).build();
-        let mut store =
-            Store::new(&ENGINE, Host { limits, memory_bytes, message: Vec::new(), memory: None });
+        let mut store = Store::new(
+            &ENGINE,
+            Host { limits, memory_bytes, message: Vec::new(), memory: None, log: None },
+        );
         store.limiter(|host| &mut host.limits);
         // It has no start function, so this only copies its data.
         store.set_fuel(u64::MAX)?;
@@ -112,6 +116,10 @@ impl Instance {
         })
     }
 
+    pub fn host(&mut self) -> &mut Host {
+        self.store.data_mut()
+    }
+
     /// Its prime, little-endian, and the number of values in a witness.
     pub fn describe(mut self) -> Result<(Vec<u8>, u32)> {
         let mut prime = vec![0; 4 * self.ask::<u32>("getFieldNumLen32")?.min(16) as usize];
@@ -121,28 +129,32 @@ impl Instance {
         Ok((prime, self.ask("getWitnessSize")?))
     }
 
-    /// Runs the circuit.
-    pub fn calculate(self, input: &Input, witness_len: u32) -> Result<Witness> {
+    /// Runs the circuit. With the witness comes the fuel that it took.
+    pub fn calculate(mut self, input: &Input, witness_len: u32) -> Result<(Witness, u64)> {
         let mut file = Vec::with_capacity(Witness::file_bytes(witness_len) as usize);
-        self.write_witness(input, witness_len, &mut file)?;
+        let fuel = self.write_witness(input, witness_len, &mut file)?;
         let witness = Witness::from_bytes(file)?;
         witness.check_values()?;
-        Ok(witness)
+        Ok((witness, fuel))
     }
 
     /// The same, as the content of a .wtns file, and unchecked.
     pub fn write_witness(
-        mut self,
+        &mut self,
         input: &Input,
         witness_len: u32,
         file: &mut impl Write,
-    ) -> Result<()> {
+    ) -> Result<u64> {
+        let fuel = self.store.get_fuel()?;
         self.init.call(&mut self.store, 0)?;
         let (shared, mut names, mut given) = (self.shared()?, String::new(), 0);
         signals::visit(input.json(), &mut |signal| {
             given += signal.len();
             if names.len() < MAX_MESSAGE_BYTES {
-                names.extend([if names.is_empty() { ", in " } else { ", " }, signal.name]);
+                names.extend([
+                    if names.is_empty() { "; those given are " } else { ", " },
+                    signal.name,
+                ]);
             }
             self.set(shared, signal)
         })?;
@@ -155,7 +167,7 @@ impl Instance {
             let value = self.memory.data(&self.store).get(shared..shared + 32);
             file.write_all(value.ok_or(Trap::MemoryOutOfBounds)?)?;
         }
-        Ok(())
+        Ok(fuel - self.store.get_fuel()?)
     }
 
     fn set(&mut self, shared: usize, signal: Signal) -> Result<()> {

@@ -14,7 +14,7 @@ pub const MAX_BYTES: u64 = 256 << 20;
 /// circom's functions have under forty. Compiling takes memory for each in each block of code.
 const MAX_LOCALS: u64 = 128;
 /// circom declares the memory for its signals at the start. Only its stack of variables grows.
-const GROWTH_BYTES: u64 = 128 << 20;
+pub(crate) const GROWTH_BYTES: u64 = 128 << 20;
 /// A unit of fuel is about one instruction. journal/calculators.md says what real circuits use.
 const BASE_FUEL: u64 = 1 << 35;
 const FUEL_A_VALUE: u64 = 1 << 21;
@@ -93,8 +93,12 @@ impl Calculator {
 
     /// How many instructions it may run for one witness.
     pub fn fuel(&self) -> u64 {
-        BASE_FUEL + FUEL_A_VALUE * u64::from(self.witness_len)
+        fuel(self.witness_len)
     }
+}
+
+pub(crate) fn fuel(witness_len: u32) -> u64 {
+    BASE_FUEL + FUEL_A_VALUE * u64::from(witness_len)
 }
 
 pub(crate) fn check_len(gives: u32, needs: u32) -> Result<(), Error> {

@@ -7,8 +7,9 @@ use std::sync::Arc;
 
 use shardproof_circuit::{Digest, Witness};
 
-use crate::batch::side_by_side;
+use crate::batch::{ENDLESS, side_by_side};
 use crate::native::Native;
+use crate::taping::Taping;
 use crate::{Calculator, Error, Input, Wanted};
 
 /// Its C++ program has this name in its assertions.
@@ -21,6 +22,7 @@ pub struct OwnCalculator {
     /// Of its file.
     pub digest: Digest,
     kind: Kind,
+    taping: Option<Arc<Taping>>,
 }
 
 #[derive(Clone)]
@@ -30,8 +32,8 @@ enum Kind {
 }
 
 impl OwnCalculator {
-    /// For a circuit whose witnesses have `witness_len` values. WebAssembly is compiled only once
-    /// for each `cache` folder.
+    /// For a circuit whose witnesses have `witness_len` values. WebAssembly is compiled and traced only
+    /// once for each `cache` folder.
     pub fn open(file: &Path, witness_len: u32, cache: Option<&Path>) -> Result<Self, Error> {
         let named =
             |why: &dyn std::fmt::Display| Error::Unusable(format!("{}: {why}", file.display()));
@@ -52,21 +54,37 @@ impl OwnCalculator {
             return Err(named(&format_args!("circom's program needs {}", data.display())));
         }
         let native = Native::new(file, is_graph, witness_len).map_err(|error| named(&error))?;
-        Ok(Self { digest: Digest::of(&bytes), kind: Kind::Native(native.into()) })
+        Ok(Self { digest: Digest::of(&bytes), kind: Kind::Native(native.into()), taping: None })
     }
 
     /// The same for the content of a .wasm file. It never runs outside the sandbox.
     pub fn compile(wasm: &[u8], witness_len: u32, cache: Option<&Path>) -> Result<Self, Error> {
-        let calculator = match cache {
-            // In a folder of its own, which is made private whatever the umask.
-            Some(cache) => Calculator::compile_once(wasm, &cache.join("compiled"))?,
+        // A folder of its own, which is made private whatever the umask.
+        let (folder, digest) = (cache.map(|it| it.join("compiled")), Digest::of(wasm));
+        let calculator = match &folder {
+            Some(folder) => Calculator::compile_once(wasm, folder)?,
             None => Calculator::compile(wasm)?,
         };
         calculator.check_len(witness_len)?;
-        Ok(Self { digest: Digest::of(wasm), kind: Kind::Wasm(calculator) })
+        let taping = folder.and_then(|folder| Taping::in_folder(wasm, digest, &folder));
+        Ok(Self { digest, kind: Kind::Wasm(calculator), taping })
     }
 
-    /// See [`Calculator::calculate`].
+    /// For a witness of this `input` that has failed a check: whether the WebAssembly gives it too.
+    /// If not, a tape was at fault, and calculating again does without that.
+    pub fn confirms(
+        &self,
+        input: &Input,
+        witness: &Witness,
+        wanted: &Wanted,
+    ) -> Result<bool, Error> {
+        let (Kind::Wasm(calculator), Some(taping)) = (&self.kind, &self.taping) else {
+            return Ok(true);
+        };
+        taping.confirms(witness, || Ok(calculator.one(0, input, wanted)?.0))
+    }
+
+    /// See [`Calculator::calculate`]. What the circuit logs for an input that fails becomes a warning.
     pub fn calculate(
         &self,
         inputs: &[Input],
@@ -74,10 +92,26 @@ impl OwnCalculator {
         wanted: &Wanted,
         progress: impl Fn() + Sync,
     ) -> Result<Vec<Witness>, Error> {
-        let one = |number, input: &Input| match &self.kind {
-            Kind::Wasm(calculator) => calculator.one(number, input, wanted),
+        let taped =
+            self.taping.as_ref().map(|it| it.run(inputs, threads, wanted).0).unwrap_or_default();
+        let one = |number: usize, input: &Input| match &self.kind {
+            _ if let Some(Some(witness)) = taped.get(number) => Ok(witness.clone()),
+            Kind::Wasm(calculator) => {
+                let (witness, fuel) = calculator.one(number, input, wanted)?;
+                self.taping.iter().for_each(|it| it.learn(input, &witness, fuel));
+                Ok(witness)
+            }
             Kind::Native(native) => native.one(number, input, wanted),
         };
-        side_by_side(inputs, threads, wanted, progress, || one)
+        let witnesses = side_by_side(inputs, threads, wanted, progress, || one);
+        if let (Err(Error::Failed { input, reason }), Kind::Wasm(calculator)) =
+            (&witnesses, &self.kind)
+            && !reason.starts_with(ENDLESS)
+        {
+            for line in calculator.log(&inputs[*input], wanted).lines() {
+                tracing::warn!("input {input} logs: {line}");
+            }
+        }
+        witnesses
     }
 }

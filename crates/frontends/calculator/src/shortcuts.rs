@@ -65,6 +65,11 @@ fn shortcut(function: &str) -> Option<(usize, Shortcut)> {
     })
 }
 
+/// Whether a function of this name may get one.
+pub(crate) fn has(function: &str) -> bool {
+    shortcut(function).is_some()
+}
+
 /// The module with its shortcuts, if it is valid and has circom's field functions.
 pub(crate) fn add(wasm: &[u8]) -> Option<Vec<u8>> {
     let (mut rewriter, mut module) = (Rewriter::of(wasm)?, Module::new());

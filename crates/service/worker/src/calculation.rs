@@ -25,6 +25,8 @@ pub struct Calculation {
     pub(crate) calculator: Option<Caged>,
     /// What it may take.
     pub(crate) memory_bytes: u64,
+    /// What a trace may take beside that, and all tapes together.
+    pub(crate) taping_bytes: u64,
     pub(crate) wanted: Wanted,
     pub(crate) encode: Encode,
 }
@@ -64,8 +66,12 @@ impl Calculation {
         let bounds = Bounds { bytes: self.memory_bytes, cpu_seconds: COMPILING_SECONDS };
         let calculator = match self.calculator.clone() {
             Some(compiled) => compiled,
-            None => Caged::compile(&read(lot.calculator)?, 1, wanted, bounds)?
-                .context("the calculator takes too much to compile")?,
+            None => {
+                let wasm = read(lot.calculator)?;
+                let compiled = Caged::compile(&wasm, 1, wanted, bounds)?;
+                let compiled = compiled.context("the calculator takes too much to compile")?;
+                compiled.with_tape(&wasm, self.taping_bytes)
+            }
         };
         let shards: Vec<_> = lot.shards.iter().copied().map(read).collect::<Result<_, _>>()?;
         let examiner =
@@ -75,7 +81,7 @@ impl Calculation {
         inputs.truncate(lot.witnesses.into());
         let mut calculate = calculator.one_at_a_time(wanted);
         for (number, input) in inputs.iter().enumerate() {
-            slices.extend(examiner.slices(&calculate(number, input)?.0)?);
+            slices.extend(examiner.slices(&calculate(number, input)?)?);
             let bytes = slices.iter().map(|slice| slice.len() + size_of::<u64>()).sum::<usize>();
             ensure!(bytes <= Commission::MAX_ANSWER_BYTES, "the slices are too long");
         }

@@ -59,6 +59,9 @@ enum Instructions {
 }
 
 impl Kernel {
+    /// It has one lane, so it is the quickest for work that cannot fill a vector.
+    pub const PORTABLE: Self = Self(Instructions::Portable);
+
     /// The fastest kernel, unless `SHARDPROOF_KERNEL` [names](Self::named) another that is available.
     pub fn current() -> Self {
         static CURRENT: LazyLock<Kernel> = LazyLock::new(|| {

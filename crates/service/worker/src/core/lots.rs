@@ -160,6 +160,7 @@ impl Lots {
                 commission: *commission,
                 calculator,
                 memory_bytes: held.bytes,
+                taping_bytes: self.limit / 8,
                 wanted,
                 encode: Box::new(|truth| truth),
             })));

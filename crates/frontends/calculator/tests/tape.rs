@@ -1,0 +1,180 @@
+//! A tape gives the WebAssembly's bytes, or nothing. These need circom: `scripts/install/npm`.
+
+mod circom;
+mod drawn;
+mod mutants;
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+
+use drawn::Draws;
+use mutants::{Original, compare};
+use rand::RngExt;
+use shardproof_calculator::{Calculator, Input, Interest, OwnCalculator, Tape};
+use shardproof_kernels::Kernel;
+
+const ROOM: u64 = 16 << 20;
+
+fn compile(source: &str) -> Vec<u8> {
+    circom::compile(tempfile::tempdir().unwrap().path(), "circuit", source)
+}
+
+fn inputs(json: &str) -> Vec<Input> {
+    Input::parse(json.as_bytes()).unwrap()
+}
+
+/// `TAPE_DRAWS=FIRST..END` draws others.
+fn seeds(usual: u64) -> std::ops::Range<u64> {
+    let Ok(range) = std::env::var("TAPE_DRAWS") else { return 0..usual };
+    let (first, end) = range.split_once("..").unwrap();
+    first.parse().unwrap()..end.parse().unwrap()
+}
+
+/// The first input that has a witness is the sample.
+fn trace(wasm: &[u8], inputs: &[Input]) -> (Calculator, Result<Tape, String>) {
+    let (calculator, interest) = (Calculator::compile(wasm).unwrap(), Interest::default());
+    let sample = inputs.iter().find_map(|it| calculator.sample(it, &interest.wanted()).ok());
+    let tape =
+        sample.ok_or("no input has a witness".into()).and_then(|it| Tape::trace(wasm, &it, ROOM));
+    (calculator, tape)
+}
+
+/// A circuit whose output is `f(a)`, with enough beside it to be worth a tape.
+fn calling(functions: &str) -> Vec<u8> {
+    compile(&format!(
+        "{functions} template T() {{ signal input a; signal output b; signal s[100]; b <-- f(a);
+         s[0] <== a; for (var i = 1; i < 100; i++) {{ s[i] <== s[i - 1] * a; }} }} component main = T();"
+    ))
+}
+
+fn served(tape: &Tape, inputs: &[Input]) -> Vec<bool> {
+    let made = tape.run(Kernel::current(), inputs, &Interest::default().wanted());
+    made.iter().map(Option::is_some).collect()
+}
+
+#[test]
+fn drawn_circuits_and_inputs_give_wasmtimes_bytes() {
+    let (mut served, mut all) = (0, 0);
+    for seed in seeds(16) {
+        let mut draws = Draws::new(seed);
+        let wasm = compile(&draws.circuit());
+        let inputs =
+            inputs(&format!("[{}]", Vec::from_iter((0..150).map(|_| draws.input())).join(",")));
+        println!("seed {seed}");
+        match trace(&wasm, &inputs) {
+            (calculator, Ok(tape)) => served += compare(&calculator, &tape, &inputs),
+            (_, Err(why)) => {
+                println!("{why}");
+                assert!(why.contains("leaves the sample") || why.contains("slower"));
+            }
+        }
+        all += inputs.len();
+    }
+    println!("tapes gave {served} of {all}");
+    assert!(served > all / 2);
+}
+
+#[test]
+fn a_changed_module_gets_no_tape_or_a_true_one() {
+    let original = Original::new(compile(mutants::SOURCE));
+    assert!(original.try_mutant(&[]));
+    let has_tape = |&seed: &u64| {
+        let Draws(mut draws) = Draws::new(seed);
+        let change = [1, 255, 4, 252, 40, 216, draws.random()][draws.random_range(0..7)];
+        println!("seed {seed}");
+        original.try_mutant(&[draws.random(), draws.random(), change])
+    };
+    assert!(seeds(400).filter(has_tape).count() > 20);
+}
+
+#[test]
+fn circoms_field_is_known_by_its_code() {
+    let wasm = compile(&circom::squares(0));
+    let find = |part: &[u8]| wasm.windows(part.len()).position(|it| it == part).unwrap();
+    // The mask of 254 bits, the 254 that shifts are compared with, and the name that gets a shortcut.
+    let mask = find(&[0x42, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0x3f]) + 1;
+    let edits = [
+        (mask, &[0xfe][..]),
+        (find(&[8, 0xfe, 0, 0, 0, 0, 0, 0, 0]) + 1, &[7]),
+        (find(b"Fr_bor") + 3, b"sub"),
+    ];
+    assert!(trace(&wasm, &inputs(r#"{"x": 3}"#)).1.is_ok());
+    for (at, bytes) in edits {
+        let mut changed = wasm.clone();
+        changed[at..][..bytes.len()].copy_from_slice(bytes);
+        let why = trace(&changed, &inputs(r#"{"x": 3}"#)).1.err().unwrap();
+        assert!(why.ends_with("is not circom's"), "{why}");
+    }
+}
+
+#[test]
+fn a_lane_that_reads_beyond_its_array_or_never_ends_is_left_to_the_webassembly() {
+    let wasm = calling(
+        "function f(a) { var all[2] = [5, 6]; while (a == 7) { all[0]++; } return all[a]; }",
+    );
+    let inputs =
+        inputs(r#"[{"a": 0}, {"a": 50}, {"a": 7}, {"a": -4}, {"a": 1}, {"a": [1, 1]}, {"b": 1}]"#);
+    let (calculator, tape) = trace(&wasm, &inputs);
+    let tape = tape.unwrap();
+    assert_eq!(served(&tape, &inputs), [true, false, false, false, true, false, false]);
+    assert!(calculator.calculate(&inputs[1..2], 1, &Interest::default().wanted(), || ()).is_ok());
+    compare(&calculator, &tape, &inputs);
+}
+
+#[test]
+fn a_trace_that_loops_or_explodes_is_ended_by_its_counts() {
+    for (body, expected) in [
+        ("var i = 0; while (a == a) { i++; }", "it runs too long"),
+        ("var x = a; while (a == a) { x = x * x + a; }", "it has too many operations"),
+    ] {
+        let wasm = calling(&format!("function f(a) {{ if (a == 7) {{ {body} }} return a; }}"));
+        assert_eq!(trace(&wasm, &inputs(r#"{"a": 1}"#)).1.err().unwrap(), expected);
+    }
+}
+
+#[test]
+fn a_function_with_too_many_ways_through_it_becomes_a_hint() {
+    let wasm = calling(
+        "function g(a, n) { if (n == 0) { return a; } if (a & 1) { return g(a >> 1, n - 1) + 1; } return 3 * g(a >> 1, n - 1); }
+         function f(a) { return g(a, 40); }",
+    );
+    let inputs = inputs(r#"[{"a": 1}, {"a": -1}, {"a": 123456789012345}, {"a": 0}]"#);
+    let (calculator, tape) = trace(&wasm, &inputs);
+    assert_eq!(compare(&calculator, &tape.unwrap(), &inputs), 4);
+}
+
+#[test]
+fn a_tape_is_kept_unless_it_is_damaged_or_others_can_write_it_and_a_wrong_one_is_dropped() {
+    let (cache, interest, inputs) =
+        (tempfile::tempdir().unwrap(), Interest::default(), inputs(r#"{"x": 1}"#));
+    let [wasm, other] = [0, 5].map(|error| compile(&circom::squares(error)));
+    let open = |wasm| OwnCalculator::compile(wasm, 202, Some(cache.path())).unwrap();
+    let witness =
+        |it: &OwnCalculator| it.calculate(&inputs, 2, &interest.wanted(), || ()).unwrap().remove(0);
+    let output = |wasm| witness(&open(wasm)).get(1).unwrap();
+    assert_eq!([output(&wasm), output(&other)], [1, 6].map(Into::into));
+    circom::swap_tape(cache.path(), &wasm, &other);
+    let calculator = open(&wasm);
+    let wrong = witness(&calculator);
+    assert_eq!(wrong.get(1).unwrap(), 6.into());
+    assert_eq!(calculator.confirms(&inputs[0], &wrong, &interest.wanted()), Ok(false));
+    assert_eq!(
+        calculator.confirms(&inputs[0], &witness(&calculator), &interest.wanted()),
+        Ok(true)
+    );
+
+    let path = circom::traced(cache.path(), &wasm);
+    let forged = fs::read(&path).unwrap();
+    fs::set_permissions(&path, PermissionsExt::from_mode(0o666)).unwrap();
+    assert_eq!(output(&wasm), 1.into());
+    fs::set_permissions(&path, PermissionsExt::from_mode(0o600)).unwrap();
+    // One that is cut off, and one with another module's seal, are traced again.
+    for bytes in
+        [&forged[..forged.len() - 1], &fs::read(circom::traced(cache.path(), &other)).unwrap()]
+    {
+        fs::write(&path, bytes).unwrap();
+        assert_eq!(output(&wasm), 1.into());
+        assert!(fs::read(circom::traced(cache.path(), &wasm)).unwrap() != bytes);
+        assert_eq!(output(&wasm), 1.into());
+    }
+}
