@@ -2,6 +2,7 @@
 
 use std::num::NonZero;
 use std::path::Path;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use reqwest::Method;
@@ -12,8 +13,10 @@ use shardproof_prover::CutKey;
 use shardproof_slicing::blocking;
 use shardproof_verifier::{Fr, format_public};
 
-use crate::batch::{Batch, Calculated};
+use crate::batch::{Batch, Calculated, MISTAPED};
 use crate::{Client, Error, Slicing, SubmitOptions, Submitted};
+
+type Progress = Arc<dyn Fn() + Send + Sync>;
 
 impl Client {
     /// Gives a registered circuit the .wasm file of `circom --wasm`, in place of any that it has.
@@ -72,8 +75,8 @@ impl Client {
             }
         }
         let calculator = self.calculator(circuit, &key).await?;
-        let batch = calculate(&key, calculator, inputs, progress).await?;
-        self.send(circuit, (generation, number), key, batch, sliced_here(options)).await
+        let work = (&calculator, inputs.into(), Arc::new(progress) as _);
+        self.calculate_and_send(circuit, (generation, number), key, work, options).await
     }
 
     /// Like [`Self::submit_inputs`], but workers calculate the witnesses, and so see the inputs.
@@ -109,8 +112,26 @@ impl Client {
         let generation = self.named().await?;
         let key = self.cut_key(circuit).await?;
         Batch::check_count(&key, inputs.len())?;
-        let batch = calculate(&key, calculator.clone(), inputs, progress).await?;
-        self.send(circuit, (generation, number), key, batch, sliced_here(options)).await
+        let work = (calculator, inputs.into(), Arc::new(progress) as _);
+        self.calculate_and_send(circuit, (generation, number), key, work, options).await
+    }
+
+    async fn calculate_and_send(
+        &self,
+        circuit: Digest,
+        place: (u64, u64),
+        key: Arc<CutKey>,
+        (calculator, inputs, progress): (&OwnCalculator, Arc<[Input]>, Progress),
+        options: SubmitOptions,
+    ) -> Result<Submitted, Error> {
+        let once = async |progress| {
+            let batch = calculate(&key, calculator.clone(), inputs.clone(), progress).await?;
+            self.send(circuit, place, key.clone(), batch, sliced_here(options)).await
+        };
+        match once(progress).await {
+            Err(Error::Input(why)) if why == MISTAPED => once(Arc::new(|| ())).await,
+            sent => sent,
+        }
     }
 
     /// The service is asked each time, since a calculator can be replaced.
@@ -148,20 +169,23 @@ fn path(call: &str, circuit: Digest, batch: u64, options: SubmitOptions) -> Stri
 async fn calculate(
     key: &CutKey,
     calculator: OwnCalculator,
-    inputs: Vec<Input>,
-    progress: impl Fn() + Send + Sync + 'static,
+    inputs: Arc<[Input]>,
+    progress: Progress,
 ) -> Result<Batch, Error> {
     let (digest, count) = (Input::digest(calculator.digest, &inputs), inputs.len() as _);
     let (cores, interest) = (std::thread::available_parallelism(), Interest::default());
     let (threads, wanted) = (cores.map_or(1, NonZero::get), interest.wanted());
-    let calculated = blocking(move || calculator.calculate(&inputs, threads, &wanted, progress));
+    let (own, given) = (calculator.clone(), inputs.clone());
+    let calculated = blocking(move || own.calculate(&given, threads, &wanted, &*progress));
     let witnesses = match calculated.await {
         Err(Uncalculated::Failed { input, reason }) => {
             Err((input as _, Flaw::Uncalculated { reason }))
         }
         witnesses => Ok(witnesses?),
     };
-    Batch::calculated(key, count, Calculated { digest, witnesses })
+    let mut batch = Batch::calculated(key, count, Calculated { digest, witnesses })?;
+    batch.maker = Some((calculator, inputs));
+    Ok(batch)
 }
 
 fn sliced_here(options: SubmitOptions) -> SubmitOptions {

@@ -8,7 +8,7 @@ use shardproof_protocol::Id;
 use shardproof_protocol::api::{ApiError, ErrorCode, JobStatus, NewUpload, OpenUpload, Submission};
 use shardproof_prover::CutKey;
 
-use crate::batch::Batch;
+use crate::batch::{Batch, MISTAPED};
 use crate::sliced::SlicedUpload;
 use crate::source::Source;
 use crate::{Client, Error, Slicing};
@@ -133,6 +133,10 @@ impl Client {
                         let busy = ApiError::new(ErrorCode::QueueFull, gone.to_string());
                         backoff.after(busy.retry_after(pause.as_millis() as u64).into()).await?;
                     }
+                }
+                Err(Error::Input(why)) if why == MISTAPED => {
+                    // The true witness may have another statement.
+                    return self.delete_upload(upload.id).await.and(Err(Error::Input(why)));
                 }
                 sent => return sent.or_else(|error| batch.check_unchanged().and(Err(error))),
             }

@@ -123,7 +123,8 @@ impl Calculators {
         let (appetite, whole) = (appetite.map_err(refusal)?, u64::from(self.share_mib) << 20);
         let compile = move |room: Room, wanted: &Wanted| {
             let bounds = Bounds { bytes: room.bytes, cpu_seconds: COMPILING_SECONDS };
-            Caged::compile(&wasm, room.threads, wanted, bounds)
+            let compiled = Caged::compile(&wasm, room.threads, wanted, bounds)?;
+            Ok(compiled.map(|it| it.with_tape(&wasm, whole / 2)))
         };
         // If the estimate is too low, the second try has all that the tenant may have.
         for (threads, least) in [(self.threads, RESERVED_BYTES.min(whole)), (1, whole)] {
@@ -162,6 +163,30 @@ impl Calculators {
             Ok(Made { witnesses, time, _room: room })
         };
         self.run(&share, wished, |threads| calculator.calculating_bytes(count, threads), work).await
+    }
+
+    /// Comes before a witness's flaw is reported, so that no tape fails a job. If the WebAssembly gives
+    /// another, the call is refused for now, and does without the tape when it is repeated.
+    pub async fn confirm(
+        &self,
+        tenant: &str,
+        calculator: &Caged,
+        input: &Input,
+        witness: Witness,
+    ) -> Result<(), ApiError> {
+        if !calculator.has_tape() {
+            return Ok(());
+        }
+        let (own, input, share) = (calculator.clone(), input.clone(), self.share(tenant));
+        let work =
+            move |_room: Room, wanted: &Wanted| match own.confirms(&input, &witness, wanted)? {
+                true => Ok(()),
+                false => Err(Error::Interrupted("its tape gave a wrong witness".into())),
+            };
+        let _thread = share.threads.acquire().await;
+        self.run(&share, 1, |threads| calculator.calculating_bytes(1, threads), work)
+            .await?
+            .map_err(refusal)
     }
 
     /// Does work of the leader's own, which takes little memory, on one of the tenant's threads.

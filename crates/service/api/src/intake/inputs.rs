@@ -123,7 +123,7 @@ impl Intake {
         }
         let file = leader.calculator_file(record);
         let calculator = calculators.compiled(tenant, record.digest, file).await?;
-        let made = match calculators.calculate(tenant, calculator, inputs).await? {
+        let made = match calculators.calculate(tenant, calculator.clone(), inputs.clone()).await? {
             Err(Error::Failed { input, reason }) => {
                 let (failure, witnesses) = (uncalculated(input as u16, count, &reason), count);
                 let unstated = Unstated { batch, circuit, witnesses, deadline_s, digest, failure };
@@ -135,7 +135,15 @@ impl Intake {
         let public = public.collect::<Result<Vec<_>, _>>().map_err(bad_request)?.concat();
         let fill = |upload| async move {
             let bad = slice(&upload, &Vec::from_iter(0..count), &made.witnesses, digest).await;
+            let wrong = match &bad {
+                Ok(Some(SlicedWitness::Bad { witness, .. })) => Some(usize::from(*witness)),
+                _ => None,
+            };
+            let wrong = wrong.map(|at| (&inputs[at], made.witnesses[at].clone()));
             discard(node, made);
+            if let Some((input, witness)) = wrong {
+                calculators.confirm(tenant, &calculator, input, witness).await?;
+            }
             Ok(bad?.unwrap_or_else(|| SlicedWitness::Slices(upload.stored())))
         };
         self.through_upload(leader, &call, key, count, public, fill).await

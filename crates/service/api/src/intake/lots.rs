@@ -48,7 +48,7 @@ impl Stated<'_> {
         let tab = self.upload.leader.open_tab(self.upload.id, self.digest).await?;
         if self.may_fit()
             && pilots.get(&self.name()).is_none()
-            && let (_, Err(bad)) = self.calculate_here(&[left.remove(0)]).await?
+            && let (_, Err(bad)) = self.time_here(left.remove(0)).await?
         {
             return Ok(bad);
         }
@@ -58,7 +58,7 @@ impl Stated<'_> {
         {
             self.share_out(tab, &pilot, size, left).await?
         } else {
-            self.calculate_here(&left).await?.1
+            self.calculate_here(&left).await?
         };
         if let (Some(tab), Ok(_)) = (tab, &outcome) {
             tab.close().await;
@@ -98,7 +98,7 @@ impl Stated<'_> {
         // The upload's id was drawn after the inputs had come.
         let at = (u128::from_be_bytes(self.upload.id.0) % left.len() as u128) as usize;
         let drawn = left.remove(at);
-        let (time, sample) = self.calculate_here(&[drawn]).await?;
+        let (time, sample) = self.time_here(drawn).await?;
         if sample.is_err() {
             // The job names the first bad input, so only the earlier ones still matter.
             left.truncate(at);
@@ -119,7 +119,7 @@ impl Stated<'_> {
                 left.retain(|witness| !done.contains(witness));
             }
         }
-        Ok(self.calculate_here(&left).await?.1.and(sample))
+        Ok(self.calculate_here(&left).await?.and(sample))
     }
 
     fn commission(&self, part: &[u16]) -> Commission {
@@ -163,25 +163,29 @@ impl Stated<'_> {
         }
     }
 
-    /// Stores the slices of these witnesses, whose numbers rise. Returns the time that each took, if
-    /// the calculator gave any.
-    async fn calculate_here(
-        &self,
-        numbers: &[u16],
-    ) -> Result<(Option<Duration>, Outcome), ApiError> {
-        let (Self { upload, calculators, record, .. }, mut last) = (*self, (None, Ok(())));
+    async fn calculator(&self) -> Result<Caged, ApiError> {
+        let file = self.upload.leader.calculator_file(self.record);
+        self.calculators.compiled(&self.upload.tenant, self.record.digest, file).await
+    }
+
+    /// Stores the slices of one witness. Returns the time that the WebAssembly took, if it gave one.
+    /// A worker may have no tape yet, so its pay and its time follow from that.
+    async fn time_here(&self, number: u16) -> Result<(Option<Duration>, Outcome), ApiError> {
+        self.calculate_group(&self.calculator().await?.untaped(), &[number]).await
+    }
+
+    /// Stores the slices of these witnesses, whose numbers rise.
+    async fn calculate_here(&self, numbers: &[u16]) -> Result<Outcome, ApiError> {
         if numbers.is_empty() {
-            return Ok(last);
+            return Ok(Ok(()));
         }
-        let file = upload.leader.calculator_file(record);
-        let calculator = calculators.compiled(&upload.tenant, record.digest, file).await?;
-        for group in numbers.chunks(calculators.most_at_once(&calculator, numbers.len())) {
-            last = self.calculate_group(&calculator, group).await?;
-            if last.1.is_err() {
-                break;
+        let calculator = self.calculator().await?;
+        for group in numbers.chunks(self.calculators.most_at_once(&calculator, numbers.len())) {
+            if let (_, bad @ Err(_)) = self.calculate_group(&calculator, group).await? {
+                return Ok(bad);
             }
         }
-        Ok(last)
+        Ok(Ok(()))
     }
 
     /// The same for witnesses that are all in memory at once.
@@ -207,7 +211,7 @@ impl Stated<'_> {
                 made => break made.map_err(refusal)?,
             }
         };
-        let time = made.time / numbers.len() as u32;
+        let (time, calculated) = (made.time / numbers.len() as u32, numbers);
         for (at, witness) in made.witnesses.iter().enumerate() {
             let stated = self.stated(numbers[at], 1);
             let found = witness.public(stated.len() as u32).map_err(bad_request)?;
@@ -220,15 +224,24 @@ impl Stated<'_> {
             }
         }
         let flawed = slice(upload, numbers, &made.witnesses[..numbers.len()], digest).await;
+        let outcome = flawed.map(|it| it.map_or(outcome, Err));
+        let wrong = match &outcome {
+            Ok(Err(SlicedWitness::Bad { witness, .. })) => calculated.binary_search(witness).ok(),
+            _ => None,
+        };
+        let wrong = wrong.map(|at| (usize::from(calculated[at]), made.witnesses[at].clone()));
         discard(self.node, made);
-        let outcome = flawed?.map_or(outcome, Err);
-        if outcome.is_ok() && self.may_fit() {
+        if let Some((number, witness)) = wrong {
+            calculators.confirm(&upload.tenant, calculator, &self.inputs[number], witness).await?;
+        }
+        let outcome = outcome?;
+        if outcome.is_ok() && self.may_fit() && !calculator.has_tape() {
             self.measured(numbers[0], time).await?;
         }
         Ok((Some(time), outcome))
     }
 
-    /// Every calculation here is a new pilot, so a calculator that has become slower gets more time.
+    /// Every calculation by the WebAssembly is a new pilot, so a calculator that has become slower gets more time.
     async fn measured(&self, witness: u16, time: Duration) -> Result<(), ApiError> {
         let (Upload { key, leader, .. }, pilots) = (self.upload, &self.calculators.pilots);
         // All the batches that a tenant sends in a new term come here at once.

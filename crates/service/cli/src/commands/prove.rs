@@ -1,4 +1,4 @@
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
@@ -67,7 +67,8 @@ pub fn run(mut args: Args, output: Output) -> Result<Outcome> {
         let checked = Witness::open(path).and_then(|it| it.check_values().and(Ok(it)));
         checked.with_context(|| format!("cannot read {}", path.display()))
     };
-    let witnesses = if foreign::are_given(args.program.as_deref(), &args.witness)? {
+    let mut own = None;
+    let mut witnesses = if foreign::are_given(args.program.as_deref(), &args.witness)? {
         args.witness.append(&mut args.input);
         keys.layout(args.witness.len())?;
         let takes = (&keys.verifying.relation, keys.circuit.witness_len());
@@ -79,14 +80,12 @@ pub fn run(mut args: Args, output: Output) -> Result<Outcome> {
         let inputs: Vec<_>;
         (args.witness, inputs) = Input::read(&args.input)?.into_iter().unzip();
         keys.layout(inputs.len())?;
-        match calculate(&keys, calculator, args.cache.or_else(default_cache), &inputs) {
-            Err(Error::Failed { input, reason }) => {
-                return output.no(
-                    json!({ "satisfied": false, "witness": input, "reason": reason }),
-                    format_args!("{} gives no witness: {reason}", args.witness[input].display()),
-                );
-            }
-            witnesses => witnesses?,
+        let cache = args.cache.or_else(default_cache);
+        let calculator =
+            OwnCalculator::open(calculator, keys.circuit.witness_len(), cache.as_deref())?;
+        match calculate(own.insert((calculator, inputs))) {
+            Ok(witnesses) => witnesses,
+            Err(error) => return uncalculated(error, &args.witness, output),
         }
     } else {
         args.witness.iter().map(open).collect::<Result<_>>()?
@@ -102,7 +101,23 @@ pub fn run(mut args: Args, output: Output) -> Result<Outcome> {
     let chunks = ranges * stacking.groups() as u64;
     let barriers = schedule.barriers(Scheme::of(&keys.verifying.opening), stacking.log_lanes);
     let bar = progress::bar("proving", ranges + chunks * barriers as u64);
-    let proved = keys.prove(&witnesses, log_chunk, schedule, |steps| bar.inc(steps));
+    let prove =
+        |all: &[Witness]| keys.prove(all, log_chunk, schedule.clone(), |steps| bar.inc(steps));
+    let mut proved = prove(&witnesses);
+    if let (&Err(ProveError::Witness { number, .. }), Some(own @ (calculator, inputs))) =
+        (&proved, &own)
+        && !calculator.confirms(
+            &inputs[number],
+            &witnesses[number],
+            &Interest::default().wanted(),
+        )?
+    {
+        match calculate(own) {
+            Ok(again) => witnesses = again,
+            Err(error) => return uncalculated(error, &args.witness, output),
+        }
+        proved = prove(&witnesses);
+    }
     drop(bar);
 
     let Proved { verified, public, slice_bytes } = match proved {
@@ -150,14 +165,16 @@ pub fn run(mut args: Args, output: Output) -> Result<Outcome> {
     )
 }
 
-fn calculate(
-    keys: &Keys,
-    file: &Path,
-    cache: Option<PathBuf>,
-    inputs: &[Input],
-) -> Result<Vec<Witness>, Error> {
+fn calculate((calculator, inputs): &(OwnCalculator, Vec<Input>)) -> Result<Vec<Witness>, Error> {
     let (bar, interest) = (progress::bar("calculating", inputs.len() as u64), Interest::default());
-    let calculator = OwnCalculator::open(file, keys.circuit.witness_len(), cache.as_deref())?;
     let threads = std::thread::available_parallelism().map_or(1, Into::into);
     calculator.calculate(inputs, threads, &interest.wanted(), || bar.inc(1))
+}
+
+fn uncalculated(error: Error, files: &[PathBuf], output: Output) -> Result<Outcome> {
+    let Error::Failed { input, reason } = error else { return Err(error.into()) };
+    output.no(
+        json!({ "satisfied": false, "witness": input, "reason": reason }),
+        format_args!("{} gives no witness: {reason}", files[input].display()),
+    )
 }

@@ -1,5 +1,7 @@
 //! Batches that are sent as JSON inputs, and the calculators that make their witnesses.
 
+mod tapes;
+
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
