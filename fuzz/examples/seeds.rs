@@ -46,6 +46,7 @@ fn main() {
     let stored = stored::ReceiptRecord::from(SignedReceipt::sign(worker(), receipt()));
     seed("receipt", postcard::to_stdvec(&stored).unwrap());
     relay();
+    seed("tape", vec![0; 3]);
 }
 
 /// Every step of the last chunk, answered truly and falsely.
