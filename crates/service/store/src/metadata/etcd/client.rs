@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
-use futures::{FutureExt, future::try_join_all};
+use futures::{FutureExt, TryFutureExt, future::try_join_all};
 use prost::Message;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use tonic::codegen::http::uri::PathAndQuery;
 use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint, Identity};
 use tonic::{Code, Status};
 
-use super::steering::is_too_slow;
+use super::steering::{is_too_slow, is_uneven};
 use super::wire::{
     AlarmCall, Alarms, Compaction, MemberStatus, MoveLeader, Op, Outcome, Range, Txn,
 };
@@ -81,11 +81,16 @@ impl Client {
 
     /// The index of the member that leads etcd and the id of a clearly quicker one, if all are well.
     pub(super) async fn quicker_leader(&self, leads: bool) -> Option<(usize, u64)> {
-        let times = self.0.probe_times();
-        times.iter().find(|&&time| is_too_slow(time, &times, leads))?;
-        let ask = |channel: &Channel| call::<_, MemberStatus>(channel.clone(), STATUS, ());
+        is_uneven(&self.0.probe_times()).then_some(())?;
+        // The probes' mean would take seconds to show a link that has just become slow.
+        let began = Instant::now();
+        let ask = |channel: &Channel| {
+            let status = call::<_, MemberStatus>(channel.clone(), STATUS, ());
+            status.map_ok(|status| (status, began.elapsed()))
+        };
         let all =
             timeout(LONGEST_STEERING, try_join_all(self.1.iter().map(ask))).await.ok()?.ok()?;
+        let (all, times): (Vec<_>, Vec<_>) = all.into_iter().unzip();
         let leader = all.iter().position(|it| it.header.member == it.leader)?;
         let (heir, _) = all.iter().zip(&times).min_by_key(|(_, time)| **time)?;
         let is_abreast = heir.leader == all[leader].leader

@@ -62,7 +62,7 @@ const POLL: Duration = Duration::from_millis(100);
 const HEAD_START: Duration = Duration::from_secs(1);
 /// etcd's leader must have been slow at so many looks in a row.
 const STEERING_LOOKS: u32 = 4;
-const BETWEEN_STEERING_LOOKS: Duration = Duration::from_millis(500);
+const BETWEEN_STEERING_LOOKS: Duration = Duration::from_millis(250);
 
 pub(crate) struct Etcd {
     client: Arc<Client>,

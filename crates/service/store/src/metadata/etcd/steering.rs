@@ -11,6 +11,11 @@ const MARGIN: Duration = Duration::from_millis(10);
 /// A coordinator is cut off if no two members answer it within this time.
 const NEAR: Duration = Duration::from_millis(100);
 
+/// Whether any of the members with these probe times is clearly slower than another.
+pub(super) fn is_uneven(all: &[Duration]) -> bool {
+    all.iter().any(|&slow| all.iter().any(|&quick| slow > 2 * quick + MARGIN))
+}
+
 /// Whether a coordinator would take etcd's leadership from a member with this probe `time`. `all` has
 /// every member's. The others' bar is so high that none undoes what the one that `leads` has done.
 pub(super) fn is_too_slow(time: Duration, all: &[Duration], leads: bool) -> bool {
