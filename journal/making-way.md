@@ -3,22 +3,44 @@
 **The problem.** A leader kept its cell though it was [starved of CPU](bugs/starved-leader-keeps-its-cell.md), [reached by no worker](bugs/unreached-leader-keeps-its-cell.md), or cut off from another cell's bans.
 Each also has a cause that an election cannot mend: a saturated machine, an empty fleet, or a cell that is down. The leader cannot tell which it has.
 
-**The rule.** A leader that cannot serve posts a plea each second, with the cells that it cannot read, its count of workers and its CPU. A standby that is better in one, and no worse in the first two, at five pleas in a row, posts an offer. The leader takes it after eight seconds of trouble. Standbys that are no better stand back in the election.
+The first rule, below, acted only under a third of a core. Two leaders with half of their CPU then [lost the target](the-target.md#the-eighth-question). One whose links slowed by 250 ms proved 6 of 10 batches a second, and stayed. Its wait also doubled with each handover, and reached 46 s.
+
+**The rule.** A leader in trouble posts a plea twice a second, with its condition. A standby measures its own in the same way, and a pure function compares them. If the standby has been better at every plea for 1.4 s, or 8 s for trouble other than lateness, it makes an offer. The leader names it as heir, and resigns.
 
 | also weighed, and not built | why not |
 |---|---|
-| Step down unasked, with a patience that doubles | Leadership would go round on a saturated machine, and each election adds load. |
+| Step down unasked, with a patience that doubles | Leadership would go round on a saturated machine, and each election adds load. A full disk and an unreached leader had such a rule, and now ask too. |
 | Standbys post their fitness all the time | A healthy service would pay for it in writes and CPU. |
 | Count the proven workers on record | A fleet that has really gone would cause elections, and a first fleet would be missed. |
+| Compare lateness itself | An idle standby is never late, so an overloaded cell would go round for ever. |
+| One sum of the wait and the distance | A leader's own queue delays its probes of the stores too. So distance counts only beyond that wait, and is the lesser of two probes. |
 
-## Measuring CPU
+## Lateness, and what a standby would make of it
 
-Lateness cannot be compared: Linux wakes an idle process quickly even on a full machine, so a standby would always look better. So each side runs one thread flat out for 200 ms, and notes its share of a core.
+A leader with jobs calls its core every 37 ms, and times a read of etcd and of the bucket twice a second. From a mean wait of 3 ms on it also measures its machine:
+
+- **Withheld:** the share of 300 ms that a napping thread overslept by over 4 ms, or the host's steal. That shows a freeze, a quota and a crowded host, even in an idle process.
+- **Room:** the idle cores among those it may use, plus what the cell uses, up to the quota. That shows neighbours and other cells. Processes of low priority count as idle.
+
+A machine's *speed* is (1 − withheld) × room / twice the cell's cores, and at most 1. The standby's is computed for the leader's load, and must be 1.5 times the leader's and 0.25 more. A leader that fills eight cores has a speed of 0.5, and so has an idle standby with eight. Spreading refuses a bidder by the same test.
+
+| a leader that is frozen 20 ms in every 40, on a machine with a load average of 90 to 190 | made way after |
+|---|---|
+| Each measurement by itself, and a margin of 0.3 | not within 14 s, twice; and 14 s |
+| Each the mean of itself and the last, and a margin of 0.25 | 3.8 s; and not within 10 s |
+
+The quick run had the lowest of those loads, so the table does not show what the change gave. We think that the standbys stalled too in the others, when staying is right, but did not log their side. The leader measured 0.50 and 0.55 withheld. The thresholds come from the cases in `rule.rs`, and were not tuned on separate machines.
+
+**The cost.** With a hosted bucket or three regions, a busy leader may be over 80 ms from its stores at all times. It then pleads all the time, and each standby probes the stores twice a second.
+
+## The first rule
+
+Lateness cannot be compared: Linux wakes an idle process quickly even on a full machine, so a standby would always look better. So each side ran one thread flat out for 200 ms, and noted its share of a core.
 The leader is starved below a third. The standby must not be, and must get three times the leader's share.
 
-That alone would unseat a leader whose own work fills its machine or its quota. So the standby's share, times its cores, must also be 1.5 times what the leader's whole process uses. These thresholds come from the cases in `relief/tests.rs`, and were not tuned on a real fleet.
+That alone would unseat a leader whose own work fills its machine or its quota. So the standby's share, times its cores, must also be 1.5 times what the leader's whole process uses. That cost up to a fifth of a core.
 
-## What the first version got wrong
+### What its first version got wrong
 
 An independent test of this rule found three faults.
 
@@ -27,11 +49,5 @@ An independent test of this rule found three faults.
 | Two equal coordinators had five elections in 130 s, with no fault. | The leader's own calculators are child processes, and passed for a neighbour. | Children's time counts as its own. A standby's five pleas also double each time that it has made way within an hour. |
 | A starved leader kept handing over to a standby that no tenant reached. It proved 35 batches, against 129 before the rule. | That handicap shows only while a coordinator leads. | One that has stepped down for it offers no CPU for an hour. The first handover still happens. |
 | The same, with a full disk. | Only a leader checked its disk. | A standby does too, while it hears pleas. |
-
-## Cost
-
-- Each standby reads one notice a second for each cell. The notices `plea` and `offer` are no records, so the format is unchanged.
-- A leader that lags but is not starved spends up to 5% of a core on measuring. While it pleads, each coordinator spends up to 20%.
-- An earlier version makes no offer, so the rule begins once two coordinators are upgraded.
 
 Two older rules asked no standby, and [are gone](bugs/silent-fleet-causes-elections.md).

@@ -8,4 +8,4 @@
 
 **Fix.** A leader that lags measures its CPU, and [makes way](../making-way.md) for a standby that has much more. That entry has the cost.
 
-**Tests.** The coordinator's `relief/tests.rs` runs the rule in virtual time, on given measurements. No test in CI starves a real process, since a saturated machine has no better standby to offer.
+**Tests.** The coordinator's `making_way/tests.rs` runs the rule in virtual time, on given measurements. No test in CI starves a real process, since a saturated machine has no better standby to offer.

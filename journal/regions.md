@@ -1,0 +1,28 @@
+# Three regions
+
+**The problem.** With a coordinator and a member of each store in each of three sites, 30, 45 and 60 ms apart, a tiny batch took 2.7 to 4.0 s. It takes 0.1 s in one place. And a leader whose links slowed by 250 ms kept its cell, with batches at 45 s and rising.
+
+**The causes.** Requests went to the members in turn, so two in three crossed to another region first. etcd's leader was wherever it had been elected, which added a second crossing to most commits.
+
+## What we chose
+
+- **The nearest member is asked first.** Members take turns only if they answer within twice the quickest's time and 5 ms. So one data centre is served as before.
+- **Cell 0's leader draws etcd's leadership to that member.** The same test moves it off a slow member. No setting names a region, so none can be wrong.
+- **The trap:** a leader whose own region has slow links would draw etcd there, and make every standby look as far as itself. So it draws only while two members answer within 100 ms. Any other coordinator moves the leadership off a member that takes 110 ms more than twice the median. By the triangle inequality those two rules cannot undo each other.
+
+## Figures
+
+Tiny batches at 10 a second, with the sites as network namespaces. Each column is one run of lightly optimized binaries, on a machine with a load average of 40 to 110. The first is of an optimized 507f417b, on another day. The changes were not timed apart, and no full-size batch was.
+
+| | 507f417b | etcd's members judged by their probes' mean | by a timed call at each look (**kept**) |
+|---|---|---|---|
+| The median batch, with sound links | 2.7 to 4.0 s | 1.2 s | 2.0 s |
+| The leader's links slow by 250 ms: etcd's leadership leaves after | | 9 s | 3 s |
+| The leader has an offer after | never | 12 s | 6 s |
+| Another leads after | never | 17 s | 10 s |
+| The slowest batch | 47 s | 24 s | 11.8 s |
+
+The mean was slow to rise, since a probe that takes 300 ms also delays the next. Until etcd's leadership has left, no standby is nearer.
+The aim was to make way within 6 s. What is left is four seconds of naming the heir, storing bodies and resigning over the slow links, and of opening a term with one far member.
+
+`bench --regions-ms 45` has one round trip for all pairs, since a proxy in front of a member cannot tell which other member calls. There a lone tiny batch took 1.5 s, against 0.27 s in one region. When the leader's region froze, no proof came for 6.1 s, and the slowest batch took 8.5 s.

@@ -1,0 +1,35 @@
+# Where the pause of a takeover goes
+
+**The problem.** The target allows 45 of 4,500 batches over 10 s, through a killed leader, a killed member of the store and a starved leader. At 15 batches a second, each second of pause delays about 60 of them.
+
+**The method.** The taped load with `--outages`, scaled down to 300 workers and 3 to 6 batches a second, on lightly optimized binaries. The machine had a load average of 90 to 140 on 32 cores. So the order of events in the logs is sound, and the times are upper bounds. No quiet run was made.
+
+| seconds, in three runs | SIGTERM | kill |
+|---|---|---|
+| Storing the bodies | 0.07 to 0.6 | |
+| Until another leads, with its opening | 0.09 to 0.34 | 0.6 to 0.8 |
+| Until the workers have joined it (one run) | 0.3 | under 0.1 |
+| The scheduler's wait for more to join, by its rule | 0.3 | 0.3 |
+| Its wait for missing workers, by its rule | 0, or 1 to 10 | the same |
+| No proof in all, in the two runs before the changes | 2.3, and one not read | 2.1 and 2.6 |
+
+The clients' back-off is at most 0.2 s, and only the calls in flight are sent again. Killing etcd's leader and a Garage node paused proofs for 1.5 to 2.0 s in three runs, and ended no term.
+
+## What changed
+
+**The wait for missing workers grew with the service's age.** We found that by reading, and no short run shows it. A job in its first barrier has no recorded workers, so it waited for all proven ones: 20 s times the share that is missing. A worker that has left stays proven for ten minutes.
+With the target's churn of one worker a second, that is 1.1 s after a minute, 3 s after three, and 7.5 s after ten. A later job waited a second for any one missing worker.
+
+Now the wait also ends once no proven worker has arrived for 40 s over the number that are back, and at least 0.3 s. Up to four workers wait as before, and 1,000 wait 0.3 s.
+
+**A stopping coordinator closed its ports first,** so nothing advanced while it stored its bodies. It now closes them after it has resigned.
+
+Neither gain was timed. In two runs with both, the longest pauses were 2.3 and 2.7 s around SIGTERM, and 3.1 and 3.8 s around a kill. Each began over a second after the blow. Those runs had fallen behind before it, the second to a median of 15 s, so they show no gain and no loss.
+
+## What we did not keep
+
+A job whose workers are all back need not wait the 0.3 s for the rest of the fleet. But a chunk may have moved since the last barrier, to a worker that the journal does not name. Its step would be computed twice, against P45. So a planned handover still costs 0.3 s more than the workers' round trips, and misses the aim of 0.5 s. The old leader could hand its successor the list of connected workers, which would end that wait exactly.
+
+## An open question
+
+In two runs latency rose six seconds after the store's member was killed, and we suspected Garage. In a third it was level before and after the kill, in a fourth it fell, and in a fifth it rose again. The machine had no idle core at those times, so only a quiet run can settle it.
