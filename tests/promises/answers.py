@@ -18,6 +18,7 @@ STATUS = {
     "conflict": 409,
     "forked": 409,
     "wrong_service": 409,
+    "deleted": 410,
     "too_large": 413,
     "not_published": 404,
     "queue_full": 429,
@@ -99,7 +100,7 @@ class View:
                 self.job(line, line["job"])
             elif line["kind"] == "call":
                 self.calls[line["op"]].append(line)
-                if line["status"] is not None and line["op"] != "trespass":
+                if line["status"] is not None and line["op"] not in ("trespass", "chain"):
                     self.read(line)
 
     def fail(self, promise, what, *lines):

@@ -89,8 +89,8 @@ pub fn run(args: Args, output: Output) -> Result<Outcome> {
 /// After a conflict or a rewind, or if a batch or circuit is gone, the service is not as it was read.
 /// The next step reads it again.
 fn is_passing(error: &anyhow::Error) -> bool {
-    let is_outdated =
-        |code| matches!(code, ErrorCode::Conflict | ErrorCode::Forked | ErrorCode::NotFound);
+    use ErrorCode::{Conflict, Deleted, Forked, NotFound};
+    let is_outdated = |code| matches!(code, Conflict | Deleted | Forked | NotFound);
     error.downcast_ref::<Error>().is_some_and(|error| {
         matches!(error, Error::Unreachable(_))
             || error.code().is_some_and(|it| it.is_transient() || is_outdated(it))

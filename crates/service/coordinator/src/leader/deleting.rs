@@ -14,7 +14,7 @@ use crate::ledger::{Ledger, moved_on};
 use crate::records::key;
 
 /// A retention looks at no more of one tenant's jobs before the next tenant has its turn.
-const JOBS_A_TURN: usize = 4096;
+const JOBS_A_TURN: u64 = 4096;
 const READS_AT_ONCE: usize = 8;
 
 /// The records that say which of a tenant's numbers are withdrawn or deleted.
@@ -165,16 +165,19 @@ impl Leader {
             return Ok(true);
         }
         let deleted = self.clone().naming(Some(generation)).delete_before(tenant, before).await?;
-        Ok(deleted.before_batch - batches.start < JOBS_A_TURN as u64 / 2)
+        Ok(deleted.before_batch < batches.start + JOBS_A_TURN / 2)
     }
 
     /// The end of those among these final jobs that had finished by `cutoff`, as had all before them.
     /// So they were published then.
     async fn aged(&self, series: &str, numbers: Range<u64>, cutoff: u64) -> Result<u64> {
-        let mut end = numbers.start;
-        let jobs = stream::iter(numbers).take(JOBS_A_TURN).map(|it| self.look_up(series, it));
+        let (start, mut end) = (numbers.start, numbers.start);
+        let jobs = stream::iter(numbers).map(|it| self.look_up(series, it));
         let mut jobs = jobs.buffered(READS_AT_ONCE);
-        while let Some(found) = jobs.next().await {
+        while end - start < JOBS_A_TURN
+            && let Some(found) = jobs.next().await
+        {
+            // One that a restore gave up has no age, and goes with a later one.
             let Found::Job(job) = found? else { continue };
             if job.0.finished_at.is_none_or(|at| at > cutoff) {
                 break;

@@ -6,6 +6,7 @@
 mod blame;
 mod cells;
 mod damage;
+pub(crate) mod generations;
 pub mod history;
 mod jobs;
 mod order;
@@ -48,6 +49,8 @@ pub struct Record {
     pub unsolved: BTreeMap<Id, u64>,
     /// The runs that only pay for an upload's early steps. Only the simulator knows those too.
     pub early_runs: Option<BTreeSet<Id>>,
+    /// The calls of a further tenant, which rewinds and deletes. Only the simulator has one.
+    pub chain: Option<generations::Chain>,
 }
 
 /// What a restore said.
@@ -88,6 +91,7 @@ impl Record {
         receipts::check(&view, &convicts, &mut report);
         quorum::check(&view, &mut report);
         damage::check(&view, &mut report);
+        self.chain.iter().try_for_each(|chain| generations::check(chain, &mut report))?;
         Ok(report)
     }
 }

@@ -53,7 +53,7 @@ pub fn check(view: &View, report: &mut Report) -> Result<()> {
     Ok(())
 }
 
-fn verifies(key: &VerifyingKey, published: &PublishedProof) -> bool {
+pub fn verifies(key: &VerifyingKey, published: &PublishedProof) -> bool {
     match (parse_public(&published.public), Proof::from_bytes(key, &published.proof)) {
         (Ok(public), Ok(proof)) => {
             verify(key, &public, &proof).is_ok()

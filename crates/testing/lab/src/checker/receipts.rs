@@ -246,8 +246,10 @@ fn pays_fairly(
         let worker = earner.worker;
         let verdicts = || view.verdicts.into_iter().flatten().filter(|each| each.worker == worker);
         // An earlier run's receipt may be signed before the verdict, but then it says "not proved".
-        let of_job =
-            verdicts().any(|each| (&each.tenant, each.batch) == (&receipt.tenant, receipt.batch));
+        // The numbers of a tenant that rewinds, which is not enrolled, do not tell its jobs apart.
+        let of_job = (view.record.chain.is_none() || view.tenants.contains_key(&*receipt.tenant))
+            && verdicts()
+                .any(|each| (&each.tenant, each.batch) == (&receipt.tenant, receipt.batch));
         let lied_here = convicts.contains(&(worker, receipt.run)) || (of_job && receipt.proved);
         // A trial may wait for a lost witness longer than the receipt, which can then only withhold pay.
         let known = view.record.unsolved.get(&receipt.run);

@@ -37,6 +37,10 @@ pub enum Promise {
     Damage,
     /// A cell's feeds are of its own tenants, and a convict is banned in every cell.
     Cells,
+    /// Each generation has its own proofs, and a call from before a rewind changes nothing.
+    Generations,
+    /// Just what was asked for is deleted, and its numbers are never free again.
+    Deletion,
 }
 
 #[derive(Default, Serialize)]
@@ -47,7 +51,7 @@ pub struct Tally {
 }
 
 /// What a record came to.
-#[derive(Serialize)]
+#[derive(Default, Serialize)]
 pub struct Report {
     /// How much happened. A record in which nothing did keeps every promise.
     pub seen: BTreeMap<String, usize>,

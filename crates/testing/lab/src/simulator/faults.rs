@@ -26,6 +26,11 @@ impl Weather {
         Self { until, mean_gap: 2 * SECOND, weights: [1, 1, 1, 2, 2, 2, 0], ..Self::calm() }
     }
 
+    /// It lasts so much longer, and its faults are so many times as far apart.
+    pub fn stretch(&mut self, longer: Time, times: u64) {
+        (self.until, self.mean_gap) = (self.until + longer, self.mean_gap * times);
+    }
+
     pub fn draw(rng: &mut impl Rng) -> Self {
         let mut weights = [0; 7].map(|_| rng.random_range(0..4u32).pow(2));
         weights[0] += 1;

@@ -12,10 +12,11 @@ use shardproof_protocol::api::{
 use shardproof_verifier::format_public;
 
 use super::calls::{Batch, CIRCUIT, Call, Heard};
+use super::sequencer::{self, Sequencer};
 use super::watch::Failures;
 use super::{MILLISECOND, SECOND, Time, World};
-use crate::checker::Record;
 use crate::checker::history::{self, Answer, Ask, Damage, Enrolment, Entry};
+use crate::checker::{Record, generations::Chain};
 use crate::damage::Place;
 use crate::rogue;
 
@@ -276,7 +277,12 @@ impl World {
         let mut failures = self.history.failures.lock().expect("no holder panics").clone();
         failures.retain(|(failed, _)| tenants.contains(&&failed.tenant[..]));
         record.entries.extend(failures.into_iter().map(|(failed, _)| Entry::Failed(failed)));
-        record.logs = logs.iter().filter(|it| tenants.contains(&&it.tenant[..])).cloned().collect();
+        let is_ours = |name: &str| tenants.contains(&name) || name == sequencer::NAME;
+        record.logs = logs.iter().filter(|it| is_ours(&it.tenant)).cloned().collect();
+        if let Some(Sequencer { calls, generation, deleted, .. }) = self.sequencer.take() {
+            (self.tally.generations, self.tally.deleted) = (generation, deleted);
+            record.chain = Some(Chain { verifying_key, calls });
+        }
         record.max_attempts = self.low_limit();
         let report = record.check()?;
         if !report.broken().is_empty() {
@@ -307,7 +313,8 @@ impl World {
             "no end in sight. Waiting: {waiting:?}. Not collected: {litter:?}. \
              If there is neither, a last read is refused, or a feed lacks what was recorded"
         );
-        let (is_done, is_tidy) = (waiting.is_empty(), litter.iter().all(Vec::is_empty));
+        let is_done = waiting.is_empty() && self.sequencer.as_ref().is_none_or(|it| it.is_done);
+        let is_tidy = litter.iter().all(Vec::is_empty);
         for (cell, litter) in litter.iter().enumerate().filter(|_| is_done) {
             // The operator mends the keys that receipts and trials wait for, once every job has ended.
             if !litter.is_empty() && self.cells[cell].damage.struck_blob_under("keys/") {

@@ -27,6 +27,7 @@ pub struct Stage {
     circuits: Vec<(Arc<[Fixture]>, u32)>,
     pub(super) folder: TempDir,
     pub(super) cells: usize,
+    pub(super) has_sequencer: bool,
 }
 
 impl Stage {
@@ -45,6 +46,11 @@ impl Stage {
     /// The same for a service that has, or grows to, so many cells.
     pub fn with_cells(self, cells: u32) -> Self {
         Self { cells: cells as usize, ..self }
+    }
+
+    /// The same in one cell, with a further tenant that rewinds and deletes, and with no damage.
+    pub fn with_sequencer(self) -> Self {
+        Self { has_sequencer: true, cells: 1, ..self }
     }
 
     /// Like [`Self::new`], with keys that stack their witnesses.
@@ -87,7 +93,7 @@ impl Stage {
     }
 
     fn with(scheme: Scheme, circuits: Vec<(Arc<[Fixture]>, u32)>, gates: u64) -> Result<Self> {
-        let stage = Self { circuits, folder: TempDir::new()?, cells: 1 };
+        let stage = Self { circuits, folder: TempDir::new()?, cells: 1, has_sequencer: false };
         Setup::insecure(scheme, stage.setup(), gates.next_power_of_two().ilog2() as u8, 1, |_| ())?;
         Ok(stage)
     }

@@ -261,6 +261,7 @@ impl World {
             litter.retain(|key| !key.contains(run) && !is_its_doubt(key));
         }
         litter.extend(at_once(self.blobs(cell).list(keys::UPLOADS))?);
+        litter.extend(self.unswept()?);
         Ok(litter)
     }
 

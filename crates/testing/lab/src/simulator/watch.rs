@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use shardproof_circuit::Digest;
 use shardproof_coordinator::host::Instruments;
-use shardproof_coordinator::records::{JobRecord, Stage, decode};
+use shardproof_coordinator::records::{JobRecord, Place, Stage, decode};
 use shardproof_scheduler::{Acceptable, Books, Open, Overdue, Scheduler, Workload};
 use shardproof_store::Write;
 
@@ -138,7 +138,7 @@ impl Instruments for Watch {
                     key.strip_prefix("job/").and_then(|it| it.split_once('/'))
                 && let Ok(JobRecord { stage: Stage::Failed(failure), runs, .. }) = decode(value)
             {
-                let batch = batch.parse().expect("a job's key ends in its number");
+                let batch = Place::parse(batch).expect("a job's key ends in its place").batch;
                 let failed = Failed { tenant: tenant.into(), batch, reason: failure.reason };
                 self.failures.lock().expect("no holder panics").insert((failed, runs));
             }

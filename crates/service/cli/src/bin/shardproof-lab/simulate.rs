@@ -22,15 +22,19 @@ pub struct Args {
     /// The cells that the service has, or grows to while it runs.
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..=8))]
     cells: u32,
+    /// Add a tenant that rewinds and deletes. Nothing is then damaged.
+    #[arg(long, conflicts_with = "cells")]
+    sequencer: bool,
     /// Go on after a seed has failed, and list all that did.
     #[arg(long)]
     keep_going: bool,
 }
 
 pub fn run(args: Args, output: Output) -> Result<Outcome> {
-    let Args { seeds, first, scheme, stacked, cells, keep_going } = args;
+    let Args { seeds, first, scheme, stacked, cells, sequencer, keep_going } = args;
     let (bar, (failed, failures)) = (progress::bar("seeds", seeds), std::sync::mpsc::channel());
     let stage = if stacked { Stage::stacked() } else { Stage::new(scheme) }?.with_cells(cells);
+    let stage = if sequencer { stage.with_sequencer() } else { stage };
     let tally = sweep(&stage, first..first.saturating_add(seeds), |outcome| {
         bar.inc(1);
         let outcome = outcome.inspect_err(|error| drop(failed.send(format!("{error:#}"))));

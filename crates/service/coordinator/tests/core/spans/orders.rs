@@ -25,6 +25,7 @@ fn few_events() -> impl Iterator<Item = Event> {
 }
 
 const ARCHIVING: [Event; 3] = [Archive(false), Archive(true), Look];
+const DELETIONS: [Event; 3] = [Delete(1), Delete(2), Delete(3)];
 
 /// What a leader finds, and what then happens in its term.
 #[derive(Clone)]
@@ -50,7 +51,7 @@ impl State {
 #[derive(Default)]
 struct Search {
     events: Vec<Event>,
-    /// The most events from the first rewind on, which may be further rewinds. Each generation
+    /// The most events from the first rewind or deletion on, which may be further rewinds. Each generation
     /// multiplies the states, and the second law goes on from each to the end.
     most_since_rewind: usize,
     /// For each state, those that lead to it.
@@ -197,6 +198,22 @@ fn so_they_do_after_a_rewind_of_any_state_to_any_batch_and_any_next_event() {
 #[test]
 fn and_after_a_rewind_with_an_archive_and_a_restore() {
     check_restores(Search::with_rewinds(2, few_events().chain(ARCHIVING)));
+}
+
+#[test]
+fn so_they_do_after_a_deletion_before_or_after_any_event_or_rewind() {
+    let events = usual_events(&[1]).filter(|it| !matches!(it, FailSpan | Send((1, true))));
+    let search = Search::with_rewinds(2, events.chain(DELETIONS).chain([Set(SpanMode::Off, None)]));
+    let mut deletions = 0;
+    search.run(|some| deletions += some.iter().filter(|it| it.1.story.contains("Delete")).count());
+    println!("{} states, {deletions} of them after a deletion", search.states());
+    assert!(deletions > 1000, "only {deletions} states came after a deletion");
+}
+
+#[test]
+fn and_after_a_deletion_with_an_archive_and_a_restore() {
+    let search = Search::new(few_events().chain(ARCHIVING).chain(DELETIONS));
+    check_restores(Search { most_since_rewind: 2, ..search });
 }
 
 fn check_restores(search: Search) {

@@ -2,7 +2,7 @@
 //!
 //! Published spans cover each batch at most once, in order, with its final statement. And the
 //! documented calls can cover every batch that follows. Both hold in each generation, and a proof that
-//! a rewind has withdrawn can still be read.
+//! a rewind has withdrawn can still be read. Both hold after a deletion too, and nothing deleted is read.
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 use std::iter::from_fn;
@@ -13,14 +13,14 @@ use shardproof_coordinator::{
     ledger::{self, Archived, Begun, FinishedUpload, Former, Ledger, Limits, Prior, Unread},
     proofs::Proved,
     records::{
-        Beginning, Cause, Effort, FloorRecord, GenerationRecord, JobRecord, Shelved, SpanPlan,
-        Stage, Statement, Stored, UploadRecord, decode, encode, key, put,
+        Beginning, Cause, Effort, FloorRecord, GenerationRecord, JobRecord, Place, Shelved,
+        SpanPlan, Stage, Statement, Stored, UploadRecord, decode, encode, key, put,
     },
     spec::RunSpec,
     time::SECOND,
 };
 use shardproof_protocol::Id;
-use shardproof_protocol::api::{ApiError, NextSpan, SpanMode, SpanRange, SpanSettings};
+use shardproof_protocol::api::{ApiError, Deleted, NextSpan, SpanMode, SpanRange, SpanSettings};
 use shardproof_prover::fixture::Fixture;
 use shardproof_store::Write;
 use shardproof_verifier::{Fr, VerifiedProof, verify};
@@ -109,6 +109,8 @@ pub enum Event {
     Look,
     /// From this batch on.
     Rewind(u64),
+    /// The batches before this one.
+    Delete(u64),
 }
 
 /// All that outlasts a leader.
@@ -119,7 +121,9 @@ pub struct Durable {
     /// Whether the tenant has ever asked spans to leave batches out.
     has_leapt: bool,
     is_restored: bool,
-    /// The events from the first rewind on.
+    /// Whether it has ever deleted with spans off.
+    may_delete_unspanned: bool,
+    /// The events from the first rewind or deletion on.
     pub since_rewind: usize,
 }
 
@@ -138,6 +142,9 @@ impl Durable {
         store
             .0
             .extend(archive.0.range(key::generations(TENANT)).map(|(k, v)| (k.clone(), v.clone())));
+        store.0.extend(
+            archive.0.get(&key::deleted(TENANT)).map(|it| (key::deleted(TENANT), it.clone())),
+        );
         let records = store.records().unwrap().ledger;
         let lineage =
             |name| records.tenants.get(name).map(|it| it.lineage.clone()).unwrap_or_default();
@@ -148,8 +155,10 @@ impl Durable {
         let record = |name| (floor(name), 0, lineage(name).current());
         store.apply([TENANT, SPANS].map(|name| put(key::floor(name), &record(name))).into());
         store.apply(records.tenants[TENANT].spans_after_a_loss(TENANT, floor(TENANT)));
-        let since_rewind = usize::from(lineage(TENANT).current() > 0);
-        Self { store, archive, has_leapt: later.has_leapt, is_restored: true, since_rewind }
+        let since_rewind = usize::from(
+            lineage(TENANT).current() > 0 || store.0.contains_key(&key::deleted(TENANT)),
+        );
+        Self { store, archive, is_restored: true, since_rewind, ..later.clone() }
     }
 
     pub fn outline(&self) -> u64 {
@@ -157,7 +166,7 @@ impl Durable {
         let records = store.0.iter().filter_map(|(key, value)| match key.split('/').next()? {
             "job" => Some(hash((key, outline(&decode(value).unwrap())))),
             "kept" => Some(hash(key)),
-            "spanning" | "resent" => Some(hash(value)),
+            "spanning" | "resent" | "deleted" => Some(hash(value)),
             "generation" => Some(hash(without_id(value))),
             "floor" if self.rewinds() > 0 => Some(hash(
                 decode::<FloorRecord>(value).map(|it| (it.batch, it.generation)).unwrap(),
@@ -165,7 +174,7 @@ impl Durable {
             "upload" => (decode::<UploadRecord>(value).unwrap().tenant == SPANS).then_some(0),
             _ => None,
         });
-        let flags = (has_leapt, is_restored, since_rewind);
+        let flags = (has_leapt, is_restored, since_rewind, self.may_delete_unspanned);
         hash((Vec::from_iter(records), self.archived(), flags))
     }
 
@@ -173,13 +182,15 @@ impl Durable {
     pub fn archived(&self) -> u64 {
         let record = |(key, value): (&String, &Vec<u8>)| match key.starts_with("job/") {
             true => hash((key, outline(&decode(value).unwrap()))),
+            false if key.starts_with("deleted/") => hash(value),
             false => hash(without_id(value)),
         };
         hash(Vec::from_iter(self.archive.0.iter().map(record)))
     }
 
     fn rewinds(&self) -> usize {
-        self.store.0.range(key::generations(TENANT)).count()
+        let has_deleted = self.store.0.contains_key(&key::deleted(TENANT));
+        self.store.0.range(key::generations(TENANT)).count() + usize::from(has_deleted)
     }
 }
 
@@ -266,6 +277,7 @@ impl World {
         let span = self.ledger.next_batch(SPANS);
         match event {
             Send(version @ (batch, _)) => {
+                self.ledger.check_kept(TENANT, batch)?;
                 if let Some(upload) = self.open(TENANT, batch, &[version])? {
                     // Each try has another witness, as a tenant's mended one would.
                     let tries = self.ledger.seen(TENANT, batch).tries;
@@ -286,9 +298,14 @@ impl World {
             Archive(spans_too) => {
                 self.archive(TENANT);
                 spans_too.then(|| self.archive(SPANS));
+                // As a sweep's note does.
+                let note = self.durable.store.0.get_key_value(&key::deleted(TENANT));
+                let note = note.filter(|_| spans_too).map(|(key, it)| (key.clone(), it.clone()));
+                Arc::make_mut(&mut self.durable.archive).0.extend(note);
             }
             Look => self.read_past(),
             Rewind(from) => self.rewind(from)?,
+            Delete(before) => self.delete(before)?,
             ProveSpan => self.prove(SPANS, span),
             FailSpan => {
                 if let Some(run) = self.job(SPANS, span).and_then(|job| job.run()) {
@@ -349,13 +366,17 @@ impl World {
     fn rewind(&mut self, from: u64) -> Result<(), ApiError> {
         let (after, mut archived) = (self.ledger.lineage(TENANT).current(), Archived::new());
         let published = [TENANT, SPANS].into_iter().flat_map(|name| {
-            let jobs = (0..self.ledger.next_batch(name)).map(|it| self.job(name, it).unwrap());
-            Vec::from_iter((0..).zip(jobs).map(|(number, job)| (name, number, encode(&job))))
+            let numbers = self.ledger.lowest(name)..self.ledger.next_batch(name);
+            Vec::from_iter(numbers.map(|it| (name, it, encode(&self.job(name, it).unwrap()))))
         });
         let published = Vec::from_iter(published);
         while let Begun::Needs(keys) =
             self.ledger.begin_generation(TENANT, after, Beginning::Rewind(from), &archived)?
         {
+            for key in &keys {
+                let (name, place) = key["job/".len()..].split_once('/').unwrap();
+                self.ledger.check_kept(name, Place::parse(place).unwrap().batch).unwrap();
+            }
             archived.extend(keys.into_iter().map(|key| (key.clone(), self.record(&key))));
         }
         self.commit();
@@ -371,10 +392,34 @@ impl World {
         Ok(())
     }
 
+    /// As the leader does.
+    fn delete(&mut self, before: u64) -> Result<(), ApiError> {
+        self.read_past();
+        self.ledger.may_delete(TENANT, before)?;
+        let spans = self.ledger.lowest(SPANS)..self.ledger.reach(TENANT).spans;
+        let mut deleted = Deleted { before_batch: before, before_span: spans.end };
+        for span in spans.rev() {
+            let job = self.job(SPANS, span).filter(|job| job.proof().is_some());
+            if let Some(all) = job.map(|job| versions(job.statement.unwrap()))
+                && all[all.len() - 1].0 >= before
+            {
+                deleted = Deleted { before_batch: before.min(all[0].0), before_span: span };
+            }
+        }
+        self.durable.may_delete_unspanned |= !self.ledger.spans_are_on(TENANT);
+        self.ledger.delete(TENANT, deleted)
+    }
+
     /// Stands for the leader's search of the archive. Here each statement names its batches.
     fn read_past(&mut self) {
         loop {
-            match self.ledger.unread(TENANT) {
+            let unread = self.ledger.unread(TENANT);
+            match unread {
+                Some(Unread::Batch(batch)) => self.ledger.check_kept(TENANT, batch).unwrap(),
+                Some(Unread::Span { span, .. }) => self.ledger.check_kept(SPANS, span).unwrap(),
+                None => {}
+            }
+            match unread {
                 Some(Unread::Batch(batch))
                     if self.job(TENANT, batch).unwrap().proof().is_none() =>
                 {
@@ -460,6 +505,7 @@ impl World {
     /// Whether each is skipped, or has lost its span in a restore and has nothing to make another of.
     fn need_no_span(&self, mut batches: std::ops::Range<u64>) -> bool {
         batches.all(|batch| match self.job(TENANT, batch).map(|job| job.stage) {
+            _ if batch < self.ledger.lowest(TENANT) && self.durable.may_delete_unspanned => true,
             Some(Stage::Spanned(_)) => {
                 self.durable.is_restored && batch < self.ledger.floor(TENANT)
             }
