@@ -30,7 +30,7 @@ Only the chosen ones were built, so there are no timings.
 | And twins, which take their proof inside the core, with no I/O? | They share. Both were live at once, so they are under 1,024 numbers apart, and the sweep reads that far ahead, once in a term. | *A flag on the first twin:* a new leader also shares proofs, long after that job is final. *The proof inside the twin's record:* it can be 10 MB. |
 | A bound in the middle of a span? | It moves down to the span's first batch. | *Keep it:* a rewind into that span, and a restore's search for its batches, would need deleted jobs. Under `--only` the span is also the proof of the batches that were called deleted. |
 | A follower behind the bound? | A refusal, with `next`. | *An empty page that jumps ahead,* as after a start: a relay would take the missing proofs for skips. |
-| How does a retention find its bound? | It reads on from the last one. | *A binary search by time:* a batch that waited behind a failed one has finished long before it was published, so times are not in order. |
+| How does a retention find its bound? | From *milestones*: up to 64 notes of how far the tenant had published, whose ages the leaders add up once a minute. | *By the jobs' times:* this was built first, and [deleted too early](#a-retention-that-read-the-clock). *Bound the leader's date by the bucket's:* a folder has no clock of its own, and a slow clock would still stamp new jobs as old. |
 | Where is a retention set? | For each tenant, in the tenants file. | *One option for all:* it would delete for tenants who never agreed, and end every staging tenant's resets. |
 | Who may remove a tenant? | An operator, once the tenant has no token. | *An operator at any time:* Prometheus holds such a token. *Taking the name out of the file:* a slip in an edit would destroy data. |
 | How does a backup find deleted statements? | It lists the tenant's. Nothing else is copied by a listing. | *Keep a stub for each job:* that doubles what stays. |
@@ -42,6 +42,17 @@ Only the chosen ones were built, so there are no timings.
 - `start` is repeated at each boot of a sequencer, so it must not be refused once its batch is deleted.
 - Proving a statement again used to mend a lost blob, since both had one key. A read now does that, when it falls back on the other job's proof.
 - A sweep and the archiving of a repeat both rewrite a statement's record. A lock keeps one from undoing the other.
+
+## A retention that read the clock
+
+The first retention read on from the bound, while each job's `finished_at` was older than the leader's date less the retention. An independent test on etcd and Garage lost proofs in two ways.
+
+| what happened | result |
+|---|---|
+| The leader's date was 40 days ahead for five seconds | A retention of 30 days deleted proofs that were a minute old. |
+| Batch 0 held batches 1 to 4 back, was proved, and was deleted by its tenant | They went 3 s after they were published, under a retention of 20 s. Only batch 0's record had said when that was. |
+
+Milestones read neither a date nor a job. The price is that time with no leader does not count, and that a new retention starts from zero for the batches that exist. Both only delay a deletion.
 
 ## What is left
 

@@ -19,7 +19,7 @@ use shardproof_writes::Write;
 
 pub use self::{
     calculator::{Calculated, CalculatorRecord},
-    deletion::{DeletionRecord, Trim},
+    deletion::{DeletionRecord, Milestone, Trim},
     generation::{Beginning, Fork, GenerationRecord, Lineage, Place, StatementRecord},
     job::*,
     life::CircuitLife,
@@ -113,6 +113,10 @@ pub mod key {
     /// The [`DeletionRecord`](super::DeletionRecord) of this tenant's batches and spans.
     pub fn deleted(tenant: &str) -> String {
         format!("deleted/{}", owner_of(tenant))
+    }
+    /// The tenant's [`Milestone`](super::Milestone)s, the oldest first.
+    pub fn milestones(tenant: &str) -> String {
+        format!("milestones/{tenant}")
     }
     /// The folder of the archive's notes of deletions.
     pub const DELETIONS: &str = "deletion";

@@ -51,6 +51,7 @@ fn no_record_changes_its_shape_unless_the_format_changes_its_number() {
         JobRecord,
         KeptRecord,
         Manifest,
+        Milestone,
         ProofRecord,
         Resent,
         RunRecord,

@@ -13,6 +13,7 @@ mod litter;
 mod lots;
 mod pauses;
 mod quota;
+mod retention;
 mod retiring;
 mod revocations;
 mod spans;

@@ -14,8 +14,8 @@ use shardproof_protocol::{
 use super::KeySize;
 use crate::{
     records::{
-        CalculatorRecord, CircuitLife, Cut, FloorRecord, JobRecord, KeptRecord, Lineage, Place,
-        Resent, SpanningRecord, Statement, TenantRecords, Trim,
+        CalculatorRecord, CircuitLife, Cut, FloorRecord, JobRecord, KeptRecord, Lineage, Milestone,
+        Place, Resent, SpanningRecord, Statement, TenantRecords, Trim,
     },
     time::Time,
 };
@@ -57,6 +57,7 @@ pub struct Tenant {
     /// The first batch that is neither published nor skipped.
     pub next_batch: u64,
     pub deleted: Trim,
+    pub milestones: Vec<Milestone>,
     pub unreadable: Option<String>,
 }
 
@@ -78,6 +79,7 @@ impl Tenant {
             workless_bytes,
             floor_generation: _,
             deleted,
+            milestones,
             time_left,
             unreadable,
         } = records;
@@ -112,6 +114,7 @@ impl Tenant {
             workless_bytes,
             next_batch: floor,
             deleted,
+            milestones,
             unreadable,
         };
         // The last leader may have published any of them.

@@ -3,6 +3,8 @@
 use serde::{Deserialize, Serialize};
 use shardproof_protocol::api::Deleted;
 
+use crate::time::Time;
+
 /// What is deleted of a tenant's batches, or of its spans. Neither number ever falls.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Trim {
@@ -28,4 +30,17 @@ impl DeletionRecord {
         self.spans.before = self.spans.before.max(before_span);
         self
     }
+}
+
+/// How far a tenant with a retention had come at some moment. It holds no time of any clock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Milestone {
+    /// At least so long ago. Leaders add the time that they have seen pass.
+    pub age: Time,
+    /// The one whose numbers these are.
+    pub generation: u64,
+    /// The batches before this one were published.
+    pub batch: u64,
+    /// And the spans before this one.
+    pub span: u64,
 }

@@ -10,8 +10,8 @@ use shardproof_writes::REBUILT;
 
 use super::{
     CalculatorRecord, CircuitLife, Convict, Cut, DeletionRecord, DoubtRecord, EntryRecord,
-    FeedHead, FloorRecord, GenerationRecord, JobRecord, Journal, KeptRecord, Lineage, Place,
-    Resent, SpanningRecord, Stored, Trim, UploadRecord, Verdicts, decode,
+    FeedHead, FloorRecord, GenerationRecord, JobRecord, Journal, KeptRecord, Lineage, Milestone,
+    Place, Resent, SpanningRecord, Stored, Trim, UploadRecord, Verdicts, decode,
 };
 use crate::time::Time;
 
@@ -48,6 +48,8 @@ pub struct TenantRecords {
     pub(crate) floor_generation: u64,
     /// The jobs above may be among those that are deleted, until they are archived.
     pub deleted: Trim,
+    /// Empty, unless it has had a retention.
+    pub milestones: Vec<Milestone>,
     /// For live runs, as last noted.
     pub time_left: BTreeMap<Id, Time>,
     /// A key of this tenant's that cannot be read. Any batch might then be anything, so `jobs` is empty.
@@ -242,6 +244,8 @@ impl Records {
             ["kept", _, _] | ["spanning", _] => {}
             // Its batches wait for their spans, as before the restore.
             ["resent", _] => {}
+            // Its retention counts from now.
+            ["milestones", _] => {}
             // It keeps its place in the feed, and fails when it is read.
             ["receipt", number] => {
                 let damaged = Stored::Lost(key.into());
@@ -299,6 +303,7 @@ impl Records {
                 tenant.spanning = decode(value)?;
                 tenant.spanning.follow(&tenant.lineage);
             }
+            ["milestones", tenant] => self.tenant(tenant).milestones = decode(value)?,
             ["resent", tenant] => self.tenant(tenant).resent = decode(value)?,
             ["floor", tenant] => {
                 let tenant = self.tenant(tenant);

@@ -4,18 +4,14 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use futures::{StreamExt, stream};
-use shardproof_protocol::api::{Deleted, ErrorCode, JobState, JobStatus, Keeping, spans_of};
+use shardproof_protocol::api::{Deleted, JobState, JobStatus, Keeping, spans_of};
 use tokio::time::sleep;
 
 use super::durability::{Keys, only};
 use super::{Leader, Marked, Result, earlier::searching, spans::Found};
 use crate::ledger::{Ledger, moved_on};
-use crate::records::key;
-
-/// A retention looks at no more of one tenant's jobs before the next tenant has its turn.
-const JOBS_A_TURN: u64 = 4096;
-const READS_AT_ONCE: usize = 8;
+use crate::records::{Milestone, key};
+use crate::time::Time;
 
 /// The records that say which of a tenant's numbers are withdrawn or deleted.
 pub(super) fn past_of(tenant: &str) -> [Keys; 2] {
@@ -124,66 +120,46 @@ impl Leader {
         let retentions = keeping.iter().filter_map(|(name, it)| Some((name, it.retention()?)));
         let retentions = Vec::from_iter(retentions);
         let shortest = retentions.iter().map(|it| it.1).min().unwrap_or(Duration::MAX);
-        let period = (shortest / 24).clamp(Duration::from_secs(1), Duration::from_secs(600));
+        let period = (shortest / 64).clamp(Duration::from_secs(1), Duration::from_secs(60));
+        let mut passed = Duration::ZERO;
         loop {
-            let mut has_more = false;
             for &(tenant, retention) in &retentions {
-                match self.expire(tenant, retention).await {
-                    Ok(is_done) => has_more |= !is_done,
-                    Err(error) if error.code == ErrorCode::Deleted => {}
-                    Err(error) => tracing::warn!(tenant, "old batches stay for now: {error}"),
+                if let Err(error) = self.expire(tenant, passed, retention).await {
+                    tracing::warn!(tenant, "old batches stay for now: {error}");
                 }
             }
-            if !has_more {
-                sleep(period).await;
-            }
+            sleep(period).await;
+            passed = period;
         }
     }
 
-    /// Deletes what has been published for longer than `retention`. Returns false if there may be more.
-    async fn expire(&self, tenant: &str, retention: Duration) -> Result<bool> {
-        let (name, series) = (tenant.to_owned(), spans_of(tenant));
-        let is_ours =
-            self.peek(move |it| it.core.ledger(|l| l.read(&name, |_| Ok(())).is_ok())).await?;
-        if !is_ours {
-            return Ok(true);
+    /// Deletes what has been published for longer than `retention`. See [`Ledger::age`].
+    async fn expire(&self, tenant: &str, passed: Duration, retention: Duration) -> Result<()> {
+        // A tenant of another cell has none here.
+        let name = tenant.to_owned();
+        let has_batches = move |l: &mut Ledger| l.lowest(&name) < l.next_batch(&name);
+        if !self.peek(|driver| driver.core.ledger(has_batches)).await? {
+            return Ok(());
         }
-        let cutoff = self.shop.host.wall_clock().saturating_sub(retention).as_millis() as u64;
-        let look = |l: &Ledger, t: &str| {
-            l.check_present(t)?;
-            let spans = l.lowest(&spans_of(t))..l.next_batch(&spans_of(t));
-            Ok((l.lineage(t).current(), l.lowest(t)..l.first_needed(t), spans))
+        let [passed, retention] =
+            [passed, retention].map(|it| it.as_micros().try_into().unwrap_or(Time::MAX));
+        let age = move |l: &mut Ledger, t: &str| Ok(l.age(t, passed, retention));
+        let look = |l: &Ledger, t: &str, ripe| {
+            Ok((
+                ripe,
+                l.lowest(t)..l.first_needed(t),
+                l.lowest(&spans_of(t))..l.next_batch(&spans_of(t)),
+            ))
         };
-        let (generation, mut batches, spans) = self.peek_ledger(tenant, look).await?;
+        let (ripe, batches, spans) = self.change_then(tenant, age, look).await.provisional()?;
+        let Some(Milestone { generation, batch, span, .. }) = ripe else { return Ok(()) };
         // A span is later than its batches, and they stay with it.
-        let old_spans = self.aged(&series, spans.clone(), cutoff).await?;
-        if let Some(young) = self.first_proved(&series, old_spans..spans.end).await? {
-            batches.end = batches.end.min(young.batches.map_or(0, |it| it.first));
+        let young = self.first_proved(&spans_of(tenant), span.max(spans.start)..spans.end).await?;
+        let kept = young.map_or(u64::MAX, |it| it.batches.map_or(0, |it| it.first));
+        let before = batch.min(batches.end).min(kept);
+        if before > batches.start {
+            self.clone().naming(Some(generation)).delete_before(tenant, before).await?;
         }
-        let before = self.aged(tenant, batches.clone(), cutoff).await?;
-        if before <= batches.start {
-            return Ok(true);
-        }
-        let deleted = self.clone().naming(Some(generation)).delete_before(tenant, before).await?;
-        Ok(deleted.before_batch < batches.start + JOBS_A_TURN / 2)
-    }
-
-    /// The end of those among these final jobs that had finished by `cutoff`, as had all before them.
-    /// So they were published then.
-    async fn aged(&self, series: &str, numbers: Range<u64>, cutoff: u64) -> Result<u64> {
-        let (start, mut end) = (numbers.start, numbers.start);
-        let jobs = stream::iter(numbers).map(|it| self.look_up(series, it));
-        let mut jobs = jobs.buffered(READS_AT_ONCE);
-        while end - start < JOBS_A_TURN
-            && let Some(found) = jobs.next().await
-        {
-            // One that a restore gave up has no age, and goes with a later one.
-            let Found::Job(job) = found? else { continue };
-            if job.0.finished_at.is_none_or(|at| at > cutoff) {
-                break;
-            }
-            end = job.0.batch + 1;
-        }
-        Ok(end)
+        Ok(())
     }
 }

@@ -292,6 +292,8 @@ async fn a_retention_deletes_only_what_has_long_been_published() {
     assert!(has_deleted(2).await && bob.status(0).await.is_ok());
 
     let published = service.alice.skip(2).await.unwrap().finished_at.unwrap();
+    // Batch 3 is then the first, and was proved long ago.
+    service.alice.delete_before(3).await.unwrap();
     eventually("the others are", async || has_deleted(4).await).await;
     assert!(SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64 >= published + 1500);
 }
