@@ -87,12 +87,32 @@ impl Ledger {
         self.count_blob(tenant, upload, bytes, largest, url_life)
     }
 
-    /// The same for any blob of a folder that may have `largest` bytes in all.
+    /// Counts bytes of a pack that is still being filled. Workers get them, so an audit may store them.
+    pub fn count_part(&mut self, tenant: &str, upload: Id, bytes: u64) -> Result<(), ApiError> {
+        let largest = self.witness_bytes(tenant, self.upload(tenant, upload)?.statement);
+        // The folder has at least this pack.
+        let litter = self.litter.get(owner_of(tenant));
+        let blobs = u64::from(litter.is_none_or(|it| !it.folders.contains_key(&upload)));
+        self.count(tenant, upload, (blobs, bytes), largest, 0)
+    }
+
+    /// As [`Self::count_pack`], for any blob of a folder that may have `largest` bytes in all.
     pub(super) fn count_blob(
         &mut self,
         tenant: &str,
         upload: Id,
         bytes: u64,
+        largest: u64,
+        url_life: Time,
+    ) -> Result<(), ApiError> {
+        self.count(tenant, upload, (1, bytes), largest, url_life)
+    }
+
+    fn count(
+        &mut self,
+        tenant: &str,
+        upload: Id,
+        (blobs, bytes): (u64, u64),
         largest: u64,
         url_life: Time,
     ) -> Result<(), ApiError> {
@@ -109,9 +129,9 @@ impl Ledger {
         let litter = self.litter.entry(owner_of(tenant).into()).or_default();
         // We store each slice once, however often a write that fails is repeated.
         let bytes = bytes.min((largest + granted).saturating_sub(own.bytes));
-        (litter.bytes, litter.blobs) = (litter.bytes + bytes, litter.blobs + 1);
+        (litter.bytes, litter.blobs) = (litter.bytes + bytes, litter.blobs + blobs);
         let granted_until = own.granted_until.max(now + url_life);
-        let (bytes, blobs) = (own.bytes + bytes, own.blobs + 1);
+        let (bytes, blobs) = (own.bytes + bytes, own.blobs + blobs);
         litter.folders.insert(upload, Folder { bytes, blobs, granted, granted_until, ..own });
         Ok(())
     }

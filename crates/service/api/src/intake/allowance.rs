@@ -12,7 +12,7 @@ use shardproof_slicing::Slicer;
 use tokio::sync::Semaphore;
 
 use self::memory::Pool;
-pub use self::memory::{Held, Memory};
+pub use self::memory::{Held, Memory, shrink};
 use self::turnstile::Turnstile;
 use super::order::Line;
 

@@ -11,8 +11,6 @@ use std::time::Duration;
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
-use super::packs::Filling;
-
 /// As it begins. It grows beyond this only while it is full, since each write that is under way
 /// when the store stalls is repeated at every node.
 const USUAL: usize = 8;
@@ -26,8 +24,6 @@ const SLOW_UNDER_STRAIN: Duration = Duration::from_millis(300);
 pub struct Window {
     places: Semaphore,
     state: Mutex<State>,
-    /// The packs that will come next.
-    pub(super) filling: Filling,
 }
 
 struct State {
@@ -39,7 +35,7 @@ struct State {
 impl Default for Window {
     fn default() -> Self {
         let state = Mutex::new(State { width: USUAL, places: USUAL });
-        Self { places: Semaphore::new(USUAL), state, filling: Filling::default() }
+        Self { places: Semaphore::new(USUAL), state }
     }
 }
 

@@ -107,6 +107,24 @@ impl Leader {
         }
     }
 
+    /// As [`Self::slices_stored`], for so many `bytes` of a pack that is still being filled. Returns
+    /// whether the tenant may store them.
+    pub async fn offer_slices(
+        &self,
+        tenant: &str,
+        id: Id,
+        bytes: u64,
+        slices: Vec<(u32, SliceRef)>,
+    ) -> bool {
+        let tenant = tenant.to_owned();
+        let offer = move |l: &mut Ledger| {
+            l.count_part(&tenant, id, bytes)?;
+            slices.into_iter().for_each(|(number, slice)| l.slice_stored(id, number, slice));
+            Ok(())
+        };
+        self.peek(|driver| driver.core.ledger(offer)).await.flatten().is_ok()
+    }
+
     /// These slices, each with its number, can be read. A chunk can start when all of its own can.
     pub async fn slices_stored(&self, upload: Id, slices: Vec<(u32, SliceRef)>) {
         let add = move |l: &mut Ledger| {

@@ -120,13 +120,19 @@ impl Pack {
     /// A pack takes no more slices once it has this many bytes.
     pub const FULL: u64 = 4 << 20;
 
-    /// A pack of these slices, and its blob. The body of a call that stores slices is the same.
+    /// A pack of these slices, and its blob.
     pub fn of<'a>(slices: impl IntoIterator<Item = (SliceName, &'a [u8])>) -> (Self, Bytes) {
+        let mut names = Vec::new();
+        let blob = Self::frames(slices.into_iter().inspect(|(name, _)| names.push(*name)));
+        (Self { digest: Digest::of(&blob), slices: names }, blob)
+    }
+
+    /// Each slice after its header, as in a pack, or in the body of a call that stores slices.
+    pub fn frames<'a>(slices: impl IntoIterator<Item = (SliceName, &'a [u8])>) -> Bytes {
         let (slices, contents): (Vec<_>, Vec<_>) = slices.into_iter().unzip();
         let headers: Vec<_> = slices.iter().map(|name| name.header().to_bytes()).collect();
         let frames = headers.iter().zip(contents).flat_map(|(header, slice)| [header, slice]);
-        let blob = frames.collect::<Vec<&[u8]>>().concat();
-        (Self { digest: Digest::of(&blob), slices }, blob.into())
+        frames.collect::<Vec<&[u8]>>().concat().into()
     }
 
     /// The length of the blob.

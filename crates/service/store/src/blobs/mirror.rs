@@ -8,7 +8,7 @@ use shardproof_writes::PACK_INFIX;
 
 use super::deleting::insured_by;
 use super::reading::IsSound;
-use super::{Backend, Blobs, copies, copy_key, split_key};
+use super::{Backend, Blobs, copies, copy_key, pack_check, split_key};
 use crate::Error;
 
 impl Blobs {
@@ -53,7 +53,7 @@ impl Blobs {
                 return first.or_else(|first| second.map_err(|it| copies::worse(first, it)));
             }
         };
-        let is_whole = |pack: &Bytes| key.ends_with(&*blake3::hash(pack).to_hex());
+        let is_whole = |pack: &Bytes| pack_check::start(key, pack).is_some();
         let mend = async { self.write(key, hurried.get_under(&copy, &is_whole).await?).await };
         let mended = mend.await.is_ok();
         tracing::warn!(mended, "{failure}, so its copy was read");

@@ -14,6 +14,7 @@ mod length;
 mod link;
 mod mirror;
 mod moving;
+pub mod pack_check;
 mod parts;
 mod rations;
 mod reading;

@@ -202,7 +202,8 @@ async fn a_blob_that_was_adopted_outlives_the_interruption_of_its_writer() {
                 Ok(_) => usual = began.elapsed() * 9 / 10,
                 Err(_) => usual = usual * 11 / 10,
             }
-            adopted.extend(blobs.adopt(&key, digest).await.ok().map(|_| key));
+            adopted
+                .extend(blobs.adopt(&key, |it| Digest::of(it) == digest).await.ok().map(|_| key));
         }
         adopted
     };

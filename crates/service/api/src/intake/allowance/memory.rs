@@ -54,6 +54,11 @@ pub struct Memory {
 /// Some of that, until it is dropped.
 pub type Held = [OwnedSemaphorePermit; 2];
 
+/// Gives back all but so many bytes.
+pub fn shrink(held: Held, bytes: u64) -> Held {
+    held.map(|mut room| room.split(bytes as usize).unwrap_or(room))
+}
+
 /// For work that is no tenant's.
 impl Default for Memory {
     fn default() -> Self {
