@@ -1,15 +1,17 @@
-//! A tenant's uploads take turns in batch order.
+//! A tenant's uploads overlap, unless they would only share a link or a machine that is too slow.
 //!
 //! Uploads that share a link evenly all end late together, and the first batch is the one that
-//! every other waits for. So an upload is not read while that of an earlier batch is moving. TCP
-//! then holds the later sender back, whatever program it is. A sender that slices can also ask
-//! whether it is held, and leave its cores to the earlier batch.
+//! every other waits for. So an upload is not read while that of an earlier batch is heavy or slow,
+//! and still moving. TCP then holds the later sender back, whatever program it is. A sender that
+//! slices can also ask whether it is held, and leave its cores to the earlier batch.
+//! See journal/uploads-overlap.md.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use shardproof_protocol::Id;
+use shardproof_protocol::{Id, api::Volume};
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
 
@@ -22,11 +24,37 @@ const LEAST_BYTES_A_SECOND: f64 = 250e3;
 /// After this a waiting call may take one step, so that neither a proxy nor the leader gives it up.
 const LONGEST_WAIT: Duration = Duration::from_secs(20);
 
-/// One tenant's uploads, by batch, each with the time until which it holds later ones.
+/// So many uploads go together, if all are light and quick.
+const ABREAST: usize = 3;
+/// An upload is slow once it has had its turn for so long.
+const QUICK: Duration = Duration::from_secs(2);
+/// It is heavy once it has sent so much more than light slices of its rows would take.
+const SPARE_BYTES: i64 = 256 << 10;
+
+/// One tenant's uploads, by batch.
 #[derive(Default)]
 pub struct Line {
-    holds: Mutex<BTreeMap<(u64, Id), Instant>>,
+    holds: Mutex<BTreeMap<(u64, Id), Hold>>,
     changed: Notify,
+}
+
+struct Hold {
+    /// It counts as moving until then.
+    until: Instant,
+    /// When it last waited, or else joined.
+    began: Instant,
+    spare_bytes: i64,
+}
+
+impl Hold {
+    fn goes_alone(&self) -> bool {
+        self.spare_bytes < 0 || self.began.elapsed() >= QUICK
+    }
+
+    fn extend(&mut self, more: Duration, at_most: Duration) {
+        let now = Instant::now();
+        self.until = (now.max(self.until) + more).min(now + at_most).max(self.until);
+    }
 }
 
 /// One upload in its tenant's line. Dropping it lets the next one go.
@@ -39,23 +67,25 @@ pub struct Turn {
 impl Line {
     pub fn join(self: &Arc<Self>, batch: u64, upload: Id) -> Turn {
         let turn = Turn { line: self.clone(), batch, upload };
-        self.holds().insert((batch, upload), Instant::now() + HOLD);
+        let began = Instant::now();
+        let hold = Hold { until: began + HOLD, began, spare_bytes: SPARE_BYTES };
+        self.holds().insert((batch, upload), hold);
         self.changed.notify_waiters();
         turn
     }
 
-    fn holds(&self) -> MutexGuard<'_, BTreeMap<(u64, Id), Instant>> {
+    fn holds(&self) -> MutexGuard<'_, BTreeMap<(u64, Id), Hold>> {
         self.holds.lock().expect("no holder panics")
     }
 }
 
 impl Turn {
-    /// Returns when no upload of an earlier batch is moving.
+    /// Returns when no upload of an earlier batch holds this one.
     pub async fn wait(&self) {
         self.until_not(true).await;
     }
 
-    /// Says whether an earlier upload is moving, once that is no longer `was_held` or after a while.
+    /// Says whether earlier uploads hold this one, once that is no longer `was_held` or after a while.
     pub async fn until_not(&self, was_held: bool) -> bool {
         let since = Instant::now();
         loop {
@@ -66,7 +96,10 @@ impl Turn {
             }
             if was_held {
                 // Or all that wait would start together.
-                self.hold(HOLD, HOLD);
+                self.change(|hold| {
+                    hold.extend(HOLD, HOLD);
+                    hold.began = now;
+                });
             }
             let _ = timeout_at(until.unwrap_or(now + HOLD).min(now + HOLD / 2), changed).await;
         }
@@ -74,9 +107,12 @@ impl Turn {
 
     /// How long earlier uploads hold this one if they fall silent now.
     pub fn held_until(&self) -> Option<Instant> {
-        let earlier = ..(self.batch, Id::default());
-        let until = self.line.holds().range(earlier).map(|(_, &until)| until).max();
-        until.filter(|&until| until > Instant::now())
+        let (holds, now) = (self.line.holds(), Instant::now());
+        let earlier = holds.range(..(self.batch, Id::default())).map(|(_, hold)| hold);
+        let mut moving = Vec::from_iter(earlier.filter(|hold| hold.until > now));
+        moving.sort_by_key(|hold| Reverse(hold.until));
+        let alone = moving.iter().find(|hold| hold.goes_alone());
+        alone.into_iter().chain(moving.get(ABREAST - 1)).map(|hold| hold.until).max()
     }
 
     /// Lets the next upload go for good.
@@ -86,22 +122,35 @@ impl Turn {
     }
 
     pub fn received(&self, bytes: u64) {
-        self.hold(time_for(bytes), HOLD);
+        self.carry(bytes, HOLD);
     }
 
     /// A slice of a few bytes may have taken long to make.
-    pub fn sliced(&self) {
-        self.hold(HOLD / 4, HOLD);
+    pub fn sliced(&self, rows: u64) {
+        self.change(|hold| {
+            hold.extend(HOLD / 4, HOLD);
+            hold.spare_bytes += (Volume::FEW_BYTES_A_ROW * rows) as i64;
+        });
     }
 
     pub fn granted(&self, bytes: u64) {
-        self.hold(time_for(bytes), GRANT_HOLD);
+        self.carry(bytes, GRANT_HOLD);
     }
 
-    fn hold(&self, more: Duration, at_most: Duration) {
-        let (mut holds, now) = (self.line.holds(), Instant::now());
-        if let Some(until) = holds.get_mut(&(self.batch, self.upload)) {
-            *until = (now.max(*until) + more).min(now + at_most).max(*until);
+    fn carry(&self, bytes: u64, at_most: Duration) {
+        self.change(|hold| {
+            hold.extend(time_for(bytes), at_most);
+            hold.spare_bytes -= bytes as i64;
+        });
+    }
+
+    fn change(&self, change: impl FnOnce(&mut Hold)) {
+        if let Some(hold) = self.line.holds().get_mut(&(self.batch, self.upload)) {
+            let went_alone = hold.goes_alone();
+            change(hold);
+            if hold.goes_alone() != went_alone {
+                self.line.changed.notify_waiters();
+            }
         }
     }
 }
@@ -122,10 +171,11 @@ mod tests {
 
     use super::*;
 
-    /// How long batch 1 waits while batch 0 gets `bytes` ten times a second.
+    /// How long batch 1 waits while batch 0, which is heavy, gets `bytes` ten times a second.
     async fn wait_behind(bytes: u64) -> Duration {
         let line = Arc::<Line>::default();
         let (first, second) = (line.join(0, Id([9; 16])), line.join(1, Id([1; 16])));
+        first.received(1 << 20);
         let start = Instant::now();
         let send = async {
             loop {
@@ -142,5 +192,27 @@ mod tests {
         assert_eq!(wait_behind(0).await, HOLD);
         assert!(wait_behind(1000).await < 2 * HOLD);
         assert_eq!(wait_behind(100_000).await, LONGEST_WAIT);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_few_uploads_overlap_while_the_earlier_ones_are_light_and_quick() {
+        let line = Arc::<Line>::default();
+        let turns = [0, 1, 2, 3].map(|batch| line.join(batch, Id::default()));
+        let held = || turns.each_ref().map(|turn| turn.held_until().is_some());
+        let send = |turn: &Turn| {
+            turn.received(100_000);
+            turn.sliced(1 << 20);
+        };
+        for _ in 0..10 {
+            turns[..3].iter().for_each(send);
+            assert_eq!(held(), [false, false, false, true]);
+            sleep(QUICK / 10).await;
+        }
+        assert_eq!(held(), [false, true, true, true], "the first is slow");
+
+        let turns = [4, 5, 6].map(|batch| Arc::clone(&line).join(batch, Id::default()));
+        line.holds().retain(|&(batch, _), _| batch >= 4);
+        turns[1].received(1 << 20);
+        assert_eq!(turns.each_ref().map(|it| it.held_until().is_some()), [false, false, true]);
     }
 }

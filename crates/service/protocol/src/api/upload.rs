@@ -167,7 +167,7 @@ impl Volume {
     /// Going around the leader takes more round trips, which only a long upload makes up for.
     const FEW_BYTES: u64 = 8 << 20;
     /// The leader sends each byte twice. At this rate, 1 Gbit/s feeds a fleet that proves 2^25 rows a second.
-    const FEW_BYTES_A_ROW: u64 = 2;
+    pub const FEW_BYTES_A_ROW: u64 = 2;
 
     /// Of no slices, for chunks of this size.
     pub fn new(log_chunk: u8) -> Self {
