@@ -12,6 +12,7 @@ mod core_time;
 mod cut_keys;
 mod driver;
 pub mod evidence;
+mod fresh_proofs;
 pub mod gateway;
 pub mod host;
 mod leader;

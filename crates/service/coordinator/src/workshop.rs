@@ -9,6 +9,7 @@ use shardproof_store::{Archive, Blobs, Error, Service};
 use tokio::sync::{OwnedSemaphorePermit, RwLock, watch};
 
 use crate::{
+    fresh_proofs::FreshProofs,
     host::{Host, OperatingSystem},
     keys,
     memory_budget::MemoryBudget,
@@ -40,6 +41,7 @@ pub struct Workshop {
     pub(crate) memory: MemoryBudget,
     /// Sweeps share it while they rewrite the archive's statements, and a merge has it alone.
     pub(crate) rewriting: Arc<RwLock<()>>,
+    pub(crate) fresh_proofs: Arc<FreshProofs>,
     pub(crate) turn: Option<Arc<OwnedSemaphorePermit>>,
 }
 
@@ -58,6 +60,7 @@ impl Workshop {
             listed: None,
             memory: MemoryBudget::new(),
             rewriting: Arc::default(),
+            fresh_proofs: Arc::default(),
             turn: None,
         }
     }

@@ -252,6 +252,21 @@ impl Blobs {
         Ok(names.into_iter().map(String::from).collect())
     }
 
+    /// The next of those, and the key up to which they are all, unless no more follow.
+    pub(crate) async fn list_page(
+        &self,
+        prefix: &str,
+        after: Option<&str>,
+    ) -> Result<(Vec<String>, Option<String>), Error> {
+        let (sizes, last) = self.page(&parse(prefix)?, after.map(parse).transpose()?, PAGE).await?;
+        Ok((sizes.into_keys().map(String::from).collect(), last.map(String::from)))
+    }
+
+    /// Whether it has [`Self::list_page`]. A folder is not read in order.
+    pub(crate) fn lists_in_pages(&self) -> bool {
+        !matches!(*self.backend, Backend::Folder(_))
+    }
+
     /// The bare names of the folders directly under `prefix`, sorted.
     #[crate::boxed]
     pub async fn folders(&self, prefix: &str) -> Result<Vec<String>, Error> {
@@ -362,21 +377,33 @@ impl Blobs {
     ) -> Result<BTreeMap<Key, u64>, Error> {
         let (page, mut names) = (self.s3().map_or(usize::MAX, |_| PAGE), BTreeMap::new());
         loop {
-            self.counters.add("list", prefix.as_ref(), 0);
-            let views = self.gather(|objects| {
-                let blobs = match &after {
-                    Some(after) => objects.list_with_offset(Some(prefix), after),
-                    None => objects.list(Some(prefix)),
-                };
-                blobs.take(page).map_ok(|blob| (blob.location, blob.size)).try_collect().err_into()
-            });
-            let views = views.await?;
-            after = views.iter().filter_map(|view| view.get(page - 1)).min().map(|it| it.0.clone());
-            names.extend(views.into_iter().flatten());
+            let (more, last) = self.page(prefix, after, page).await?;
+            names.extend(more);
+            after = last;
             if after.is_none() {
                 return Ok(names);
             }
         }
+    }
+
+    /// Up to `most` of each node's, and the key up to which they are all, unless no more follow.
+    async fn page(
+        &self,
+        prefix: &Key,
+        after: Option<Key>,
+        most: usize,
+    ) -> Result<(BTreeMap<Key, u64>, Option<Key>), Error> {
+        self.counters.add("list", prefix.as_ref(), 0);
+        let views = self.gather(|objects| {
+            let blobs = match &after {
+                Some(after) => objects.list_with_offset(Some(prefix), after),
+                None => objects.list(Some(prefix)),
+            };
+            blobs.take(most).map_ok(|blob| (blob.location, blob.size)).try_collect().err_into()
+        });
+        let views = views.await?;
+        let last = views.iter().filter_map(|view| view.get(most - 1)).min().map(|it| it.0.clone());
+        Ok((views.into_iter().flatten().collect(), last))
     }
 
     /// The answer of each node.
