@@ -8,6 +8,7 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -36,6 +37,8 @@ const SPARE_BYTES: i64 = 256 << 10;
 pub struct Line {
     holds: Mutex<BTreeMap<(u64, Id), Hold>>,
     changed: Notify,
+    /// Whether the last upload was light. If not, the next ones are taken for heavy from their start.
+    was_light: AtomicBool,
 }
 
 struct Hold {
@@ -101,7 +104,8 @@ impl Turn {
                     hold.began = now;
                 });
             }
-            let _ = timeout_at(until.unwrap_or(now + HOLD).min(now + HOLD / 2), changed).await;
+            let next_look = (now + HOLD / 2).min(since + LONGEST_WAIT);
+            let _ = timeout_at(until.unwrap_or(next_look).min(next_look), changed).await;
         }
     }
 
@@ -111,12 +115,19 @@ impl Turn {
         let earlier = holds.range(..(self.batch, Id::default())).map(|(_, hold)| hold);
         let mut moving = Vec::from_iter(earlier.filter(|hold| hold.until > now));
         moving.sort_by_key(|hold| Reverse(hold.until));
-        let alone = moving.iter().find(|hold| hold.goes_alone());
+        let was_light = self.line.was_light.load(Relaxed);
+        let alone = moving.iter().find(|hold| !was_light || hold.goes_alone());
         alone.into_iter().chain(moving.get(ABREAST - 1)).map(|hold| hold.until).max()
     }
 
+    /// All its slices have come.
+    pub fn finish(&self) {
+        self.change(|hold| self.line.was_light.store(hold.spare_bytes >= 0, Relaxed));
+        self.leave();
+    }
+
     /// Lets the next upload go for good.
-    pub fn leave(&self) {
+    fn leave(&self) {
         self.line.holds().remove(&(self.batch, self.upload));
         self.line.changed.notify_waiters();
     }
@@ -171,11 +182,10 @@ mod tests {
 
     use super::*;
 
-    /// How long batch 1 waits while batch 0, which is heavy, gets `bytes` ten times a second.
+    /// How long batch 1 waits while batch 0 gets `bytes` ten times a second.
     async fn wait_behind(bytes: u64) -> Duration {
         let line = Arc::<Line>::default();
         let (first, second) = (line.join(0, Id([9; 16])), line.join(1, Id([1; 16])));
-        first.received(1 << 20);
         let start = Instant::now();
         let send = async {
             loop {
@@ -197,22 +207,27 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_few_uploads_overlap_while_the_earlier_ones_are_light_and_quick() {
         let line = Arc::<Line>::default();
-        let turns = [0, 1, 2, 3].map(|batch| line.join(batch, Id::default()));
-        let held = || turns.each_ref().map(|turn| turn.held_until().is_some());
-        let send = |turn: &Turn| {
-            turn.received(100_000);
-            turn.sliced(1 << 20);
-        };
+        let join = |batch| line.join(batch, Id::default());
+        let held =
+            |turns: &[Turn]| Vec::from_iter(turns.iter().map(|it| it.held_until().is_some()));
+        let turns = [0, 1, 2, 3, 4].map(join);
+        assert_eq!(held(&turns), [false, true, true, true, true], "nothing is known of them");
+        turns[0].finish();
         for _ in 0..10 {
-            turns[..3].iter().for_each(send);
-            assert_eq!(held(), [false, false, false, true]);
+            for turn in &turns[1..4] {
+                turn.received(100_000);
+                turn.sliced(1 << 20);
+            }
+            assert_eq!(held(&turns[1..]), [false, false, false, true]);
             sleep(QUICK / 10).await;
         }
-        assert_eq!(held(), [false, true, true, true], "the first is slow");
+        assert_eq!(held(&turns[1..]), [false, true, true, true], "the first is slow");
+        drop(turns);
 
-        let turns = [4, 5, 6].map(|batch| Arc::clone(&line).join(batch, Id::default()));
-        line.holds().retain(|&(batch, _), _| batch >= 4);
+        let turns = [5, 6, 7].map(join);
         turns[1].received(1 << 20);
-        assert_eq!(turns.each_ref().map(|it| it.held_until().is_some()), [false, false, true]);
+        assert_eq!(held(&turns), [false, false, true], "the second is heavy");
+        turns[1].finish();
+        assert!(turns[2].held_until().is_some(), "so the first may be too");
     }
 }
