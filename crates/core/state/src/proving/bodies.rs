@@ -72,6 +72,13 @@ impl Proving {
         }
     }
 
+    /// Whether nothing will read this run's bodies. A bucket that refuses them must not keep them in
+    /// memory, run after run.
+    pub(super) fn needs_no_bodies(&self, run: Id) -> bool {
+        self.journals.get(&run).is_some_and(|it| it.record.is_proved())
+            && self.runs.get(&run).is_none_or(|live| !live.bodies.are_awaited())
+    }
+
     pub(super) fn store_old_bodies(&mut self) {
         let now = self.now;
         self.store_bodies(|bodies| bodies.first_barrier.is_some_and(|it| it + KEPT_FOR <= now));

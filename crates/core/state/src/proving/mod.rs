@@ -317,6 +317,7 @@ impl Proving {
             (Ok(Done::Judged(convictions)), _) => self.convict(convictions),
             (Ok(Done::Loaded(loaded)), _) => self.loaded(loaded.0, loaded.1),
             (Ok(Done::Put), _) => self.body_saved(id),
+            (Err(_), Work::Put(..)) if self.needs_no_bodies(id) => self.body_saved(id),
             (Ok(Done::EarlyKept(manifest)), _) => self.record_early(id, manifest),
             (Err(error), Work::KeepEarly(..)) => return self.cannot_keep_early(task, error),
             (Ok(Done::Proved(it)), _) => {

@@ -6,6 +6,7 @@ use shardproof_circuit::generate::Kind;
 use shardproof_coordinator::{
     keys,
     proving::{Task, Work},
+    setback::Setback,
     time::{MILLISECOND, SECOND},
 };
 use shardproof_protocol::{Request, api::Credit};
@@ -66,6 +67,24 @@ async fn a_slow_run_stores_them_and_does_not_wait_for_that() {
     service.join(4);
     service.run(30 * SECOND, truth).await;
     assert!(service.is_proved() && stored(&service).await == 0);
+}
+
+#[tokio::test]
+async fn a_body_that_the_bucket_refuses_is_given_up_once_its_run_is_proved_and_no_sooner() {
+    let mut service = at_the_opening(Service::start(4).await, all_but_the_opening).await;
+    service.holds = is_put;
+    service.run(5100 * MILLISECOND, all_but_the_opening).await;
+    let refuse = |service: &mut Service| {
+        let (put, full) = (service.tasks.pop_front().unwrap(), Setback::Passing("full".into()));
+        service.core.proving(|it| it.finished(put, Err(full)));
+    };
+    refuse(&mut service);
+    service.join(4);
+    service.run(30 * SECOND, truth).await;
+    assert!(service.is_proved());
+    refuse(&mut service);
+    service.run(5 * SECOND, truth).await;
+    assert_eq!((service.tasks.len(), service.receipts()), (0, 1));
 }
 
 #[tokio::test]
