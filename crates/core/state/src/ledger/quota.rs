@@ -246,13 +246,14 @@ impl Ledger {
         self.unpaid.get(tenant).is_some_and(|unpaid| unpaid.unproved >= UNPAID_RUNS)
     }
 
+    /// The same for one batch. Runs that were proved hold back all but the first unpublished one.
+    pub(super) fn waits_for_receipts(&self, tenant: &str, batch: u64) -> bool {
+        let are_many = self.unpaid.get(tenant).is_some_and(|unpaid| unpaid.runs >= UNPAID_RUNS);
+        self.is_held_back(tenant) || are_many && batch != self.next_batch(tenant)
+    }
+
     /// The first unpublished batch is always let in, or a queue full of later ones would jam.
     pub(super) fn check_queue(&self, name: &str, batch: u64) -> Result<(), ApiError> {
-        let unpaid = self.unpaid.get(name).map_or(0, |unpaid| unpaid.runs);
-        if unpaid >= UNPAID_RUNS && batch != self.next_batch(name) {
-            let message = "too many of the tenant's runs wait for their receipts";
-            return Err(ApiError::new(ErrorCode::QueueFull, message).retry_after(500));
-        }
         let (tenant, limit) = (&self.tenants[name], self.limits.queue_limit);
         let uploads = self.uploads_of(name).into_iter().map(|(_, upload)| upload.batch);
         let mut queue: BTreeSet<_> = uploads.filter(|&batch| !tenant.is_final(batch)).collect();

@@ -39,7 +39,7 @@ impl Ledger {
 
     /// Whether a new job waits with no run, even if it has no twin.
     pub(super) fn gets_no_run_yet(&self, tenant: &str, batch: u64) -> bool {
-        self.is_held_back(tenant) || self.is_left_to_span(tenant, batch)
+        self.waits_for_receipts(tenant, batch) || self.is_left_to_span(tenant, batch)
     }
 
     /// Whether a new job follows no twin, and waits for nothing else.
@@ -51,11 +51,12 @@ impl Ledger {
     /// It looks only at the records, so a new leader does what the last one left undone.
     pub(super) fn promote_followers(&mut self) {
         let mut promoted = Vec::new();
-        for (name, tenant) in self.tenants.iter().filter(|(name, _)| !self.is_held_back(name)) {
+        for (name, tenant) in &self.tenants {
             let digest = |job: &JobRecord| job.statement.map(|statement| statement.digest);
             let running = tenant.live().filter(|(.., job)| !job.follows);
             let mut running: BTreeSet<_> = running.map(|(.., job)| digest(job)).collect();
             let ready = tenant.live().filter(|(.., job)| self.unread_key_of(name, job).is_none());
+            let ready = ready.filter(|&(_, batch, _)| !self.waits_for_receipts(name, batch));
             let can_expect_span = self.can_expect_span(name);
             let ready = ready.filter(|&(_, batch, job)| !can_expect_span(batch, job));
             let first = ready.filter(|(.., job)| running.insert(digest(job)));

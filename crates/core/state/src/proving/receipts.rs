@@ -269,7 +269,7 @@ impl Proving {
     /// Bounds what ended runs keep in the metadata store, where `keep` receipts are to stay. Returns
     /// each tenant's runs that wait for their receipts.
     ///
-    /// Those that are expected to wait long get no batch refused. But nothing else bounds their records
+    /// Those that are expected to wait long are not among its `runs`. But nothing else bounds their records
     /// and witnesses, so they count as unproved by their size: from a quarter of a run to a whole one.
     pub fn hold_back(&mut self, keep: u64) -> BTreeMap<String, Unpaid> {
         self.feed.room = keep.saturating_add(ARCHIVE_LAG);

@@ -6,7 +6,7 @@ use shardproof_coordinator::{
     storing::find_proof,
     time::{MILLISECOND, SECOND},
 };
-use shardproof_protocol::api::{ErrorCode, JobState};
+use shardproof_protocol::api::JobState;
 
 use crate::{
     rig::{CIRCUIT, try_open},
@@ -39,8 +39,17 @@ async fn it_waits_with_no_run_while_too_many_runs_lack_receipts_and_is_then_prov
     for has_new_leader in [false, true] {
         let mut service = Service::start(0).await;
         assert!(service.churn().await <= 257);
-        let later = try_open(&mut service.core, &service.cut, 1);
-        assert_eq!(later.unwrap_err().code, ErrorCode::QueueFull);
+        // A later batch is let in too, and can add no journal either.
+        let journals = service.core.keep().journals.len();
+        service.submit(2).await;
+        service.core.ledger(|l| l.cancel("tenant", 2)).unwrap();
+        service.core.ledger(|l| l.retry("tenant", 2, &Prior::default())).unwrap();
+        service.run(SECOND, truth).await;
+        assert_eq!(
+            (service.state(2), service.core.keep().journals.len()),
+            (JobState::Queued, journals)
+        );
+        service.core.ledger(|l| l.cancel("tenant", 2)).unwrap();
         // A fresh upload is let in like a retry.
         service.core.ledger(|l| l.cancel("tenant", 0).and(l.skip("tenant", 0))).unwrap();
         service.submit(1).await;

@@ -228,21 +228,31 @@ fn a_tenants_uploads_are_bounded_in_the_leaders_memory_however_small_their_slice
     open(&mut core, &cut, 0);
 }
 
-#[test]
-fn the_first_unpublished_batch_is_let_in_however_far_the_receipts_of_proofs_lag() {
+/// Whether each of so many acknowledged batches has a run, while `runs` wait for their receipts.
+fn have_runs(runs: usize, batches: u64) -> (Core, Vec<bool>) {
     let (mut core, cut) = core_with_a_circuit();
-    core.ledger(|l| l.hold_back([("tenant".into(), Unpaid { runs: 1000, unproved: 0 })].into()));
-    assert_eq!(try_open(&mut core, &cut, 1).unwrap_err().code, ErrorCode::QueueFull);
-    submit(&mut core, &cut, 0);
+    core.ledger(|l| l.hold_back([("tenant".into(), Unpaid { runs, unproved: 0 })].into()));
+    let uploads = Vec::from_iter((0..batches).map(|batch| submit(&mut core, &cut, batch)));
+    core.ledger(Ledger::tick);
+    let journals = core.keep().journals;
+    assert!(journals.iter().all(|run| uploads.contains(run)));
+    (core, uploads.iter().map(|upload| journals.contains(upload)).collect())
+}
+
+#[test]
+fn receipts_that_lag_refuse_no_batch_and_hold_back_all_but_the_first_until_they_come() {
+    assert_eq!(have_runs(255, 3).1, [true; 3]);
+    let (mut core, have_runs) = have_runs(1000, 3);
+    assert_eq!(have_runs, [true, false, false]);
+    core.ledger(|l| l.hold_back([].into()));
+    core.ledger(Ledger::tick);
+    assert_eq!(core.keep().journals.len(), 3);
 }
 
 #[test]
 #[should_panic(expected = "known issue")]
 fn no_batch_waits_for_the_audits_of_earlier_ones() {
-    let (mut core, cut) = core_with_a_circuit();
-    open(&mut core, &cut, 1);
-    core.ledger(|l| l.hold_back([("tenant".into(), Unpaid { runs: 256, unproved: 0 })].into()));
-    assert!(try_open(&mut core, &cut, 2).is_ok(), "known issue: it is refused");
+    assert!(have_runs(256, 2).1[1], "known issue: it stays queued");
 }
 
 /// Opens an upload, is told that a slice of it is durable, and skips its batch.
