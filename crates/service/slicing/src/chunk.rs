@@ -99,7 +99,7 @@ impl Chunk {
         absorbed.map_err(|error| cutting.flawed(error))?;
         let charge = charge.get_or_insert_with(|| Charge { room: room.clone(), bytes: 0 });
         let (before, bytes) = (charge.bytes, carried.memory_bytes());
-        if charge.set(bytes) > room.most && bytes > before {
+        if charge.set(bytes) && bytes > before {
             let alone = bytes > room.most;
             *held = Err(alone);
             return Err(Stop::Outgrown { alone });

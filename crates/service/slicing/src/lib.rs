@@ -36,6 +36,8 @@ const THREADS_A_CORE: u64 = 4;
 const RESERVED_WEIGHT: u64 = 2;
 /// So many of those threads work at once, or each tenant would add a chunk's memory.
 const RESERVES: usize = 8;
+/// A share may carry so much whatever the others do.
+const RESERVED_CARRIED_BYTES: usize = 4 << 20;
 /// A shard is held as bytes and decoded, with a value for each variable and a slice of those.
 const MEMORY_A_SHARD_BYTE: u64 = 6;
 
@@ -75,6 +77,21 @@ pub struct Cutting {
 struct Room {
     most: usize,
     taken: AtomicUsize,
+    /// That of all shares together, if this is a share's.
+    all: Option<Arc<Room>>,
+}
+
+impl Room {
+    fn new(most: usize, all: Option<Arc<Self>>) -> Arc<Self> {
+        Arc::new(Self { most, taken: AtomicUsize::new(0), all })
+    }
+
+    /// Returns whether it is overfull. `more` wraps around if it is less.
+    fn add(&self, more: usize) -> bool {
+        let taken = self.taken.fetch_add(more, Relaxed).wrapping_add(more);
+        let is_crowded = self.all.as_ref().is_some_and(|all| all.add(more));
+        taken > self.most || is_crowded && taken > RESERVED_CARRIED_BYTES
+    }
 }
 
 /// One witness's part of that, until it is dropped.
@@ -84,10 +101,9 @@ struct Charge {
 }
 
 impl Charge {
-    /// Returns what all the witnesses take now.
-    fn set(&mut self, bytes: usize) -> usize {
-        let more = bytes.wrapping_sub(std::mem::replace(&mut self.bytes, bytes));
-        self.room.taken.fetch_add(more, Relaxed).wrapping_add(more)
+    /// Returns whether the witnesses now take too much.
+    fn set(&mut self, bytes: usize) -> bool {
+        self.room.add(bytes.wrapping_sub(std::mem::replace(&mut self.bytes, bytes)))
     }
 }
 
@@ -127,17 +143,23 @@ impl Slicer {
     pub fn new(most: NonZero<u16>) -> Self {
         let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
         let threads = cores.min(most.get().into());
-        Self::on(threads as u32, Semaphore::new(threads + threads.div_ceil(2)).into(), usize::MAX)
+        let shared = Semaphore::new(threads + threads.div_ceil(2));
+        Self::on(threads as u32, shared.into(), Room::new(usize::MAX, None))
+    }
+
+    /// The witnesses of all its shares may carry so many bytes together.
+    pub fn carrying(self, bytes: usize) -> Self {
+        Self { room: Room::new(bytes, None), ..self }
     }
 
     /// For one of several tenants. Its witnesses may carry so many bytes in all.
     pub fn share(&self, carried_bytes: usize) -> Self {
-        let share = Self::on(self.threads, self.shared.clone(), carried_bytes);
+        let room = Room::new(carried_bytes, Some(self.room.clone()));
+        let share = Self::on(self.threads, self.shared.clone(), room);
         Self { waiting: Some(Arc::default()), reserves: self.reserves.clone(), ..share }
     }
 
-    fn on(threads: u32, shared: Arc<Semaphore>, most: usize) -> Self {
-        let room = Arc::new(Room { most, taken: AtomicUsize::new(0) });
+    fn on(threads: u32, shared: Arc<Semaphore>, room: Arc<Room>) -> Self {
         let [idle, reserved, reserves] =
             [threads as usize, 1, RESERVES].map(|threads| Semaphore::new(threads).into());
         Self { threads, idle, shared, waiting: None, reserved, reserves, room }
@@ -352,14 +374,14 @@ mod tests {
 
     #[test]
     fn a_hundred_shares_add_only_a_few_threads() {
-        let all = Slicer::on(4, Semaphore::new(6).into(), 0);
+        let all = Slicer::on(4, Semaphore::new(6).into(), Room::new(0, None));
         let taken = Vec::from_iter((0..100).filter_map(|_| all.share(0).take(1).now_or_never()));
         assert_eq!(taken.len(), 6 + RESERVES);
     }
 
     #[test]
     fn one_share_leaves_room_for_any_chunk_and_several_take_turns() {
-        let all = Slicer::on(4, Semaphore::new(6).into(), 0);
+        let all = Slicer::on(4, Semaphore::new(6).into(), Room::new(0, None));
         let [eve, bob, carol, alice] = [(); 4].map(|()| all.share(0));
         let take = |share: &Slicer, threads| share.clone().take(threads).boxed();
         let mut eves = Vec::from_iter((0..4).map(|_| take(&eve, 1).now_or_never().unwrap()));
@@ -371,5 +393,16 @@ mod tests {
         assert!(waiting.iter_mut().all(|chunk| chunk.now_or_never().is_none()));
         eves.truncate(1);
         assert!((&mut waiting[2]).now_or_never().is_some());
+    }
+
+    #[test]
+    fn shares_together_carry_no_more_than_their_slicer_and_each_keeps_a_reserve() {
+        let all = Slicer::new(1.try_into().unwrap()).carrying(1 << 30);
+        let [mut eve, mut mallory, mut alice] =
+            [(); 3].map(|()| Charge { room: all.share(512 << 20).room, bytes: 0 });
+        assert!(!eve.set(512 << 20) && !mallory.set(512 << 20));
+        assert!(!alice.set(4 << 20) && alice.set(5 << 20));
+        drop(eve);
+        assert!(!alice.set(512 << 20) && alice.set(513 << 20));
     }
 }

@@ -95,9 +95,10 @@ impl Allowances {
     /// Each has a share of this slicer, and of a machine with so much memory.
     pub fn new(slicer: Slicer, machine_bytes: u64) -> Self {
         // A caller can hold transfers, answers and calculators for as long as it likes. So those
-        // pools are full only when the machine is in danger.
-        let pools = [4, 16, 16, 16, 4].map(|part| Pool::new(MEMORY_BYTES, machine_bytes / part));
-        let calculators = Pool::new(shardproof_calculator::MAX_BYTES, machine_bytes / 4);
+        // pools are the largest. With bodies that are arriving, all have half of the machine.
+        let pools = [8, 32, 32, 32, 16].map(|part| Pool::new(MEMORY_BYTES, machine_bytes / part));
+        let calculators = Pool::new(shardproof_calculator::MAX_BYTES, machine_bytes / 16);
+        let slicer = slicer.carrying((machine_bytes as usize / 8).max(2 * CARRIED_BYTES));
         Self { slicer, pools, calculators, all: Mutex::default() }
     }
 
@@ -140,15 +141,16 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "known issue")]
     fn what_all_tenants_calls_may_hold_fits_the_machine() {
-        let allowances = Allowances::new(Slicer::new(1.try_into().unwrap()), 8 << 30);
-        let rooms = (0..100).flat_map(|tenant| {
-            let it = allowances.of(&tenant.to_string());
-            [it.transfers, it.packs, it.storing, it.inputs, it.answers, it.calculator]
-        });
-        let held = rooms.flat_map(|room| std::iter::from_fn(move || room.try_take(1 << 20)));
-        let mib = Vec::from_iter(held).len();
-        assert!(mib < 8 << 10, "known issue: they may hold {mib} MiB");
+        for (machine, most) in [(8 << 30, 6 << 30), (32 << 30, 16 << 30)] {
+            let allowances = Allowances::new(Slicer::new(1.try_into().unwrap()), machine);
+            let rooms = (0..100).flat_map(|tenant| {
+                let it = allowances.of(&tenant.to_string());
+                [it.transfers, it.packs, it.storing, it.inputs, it.answers, it.calculator]
+            });
+            let held = rooms.flat_map(|room| std::iter::from_fn(move || room.try_take(1 << 20)));
+            let mib = Vec::from_iter(held).len() as u64;
+            assert!(mib << 20 < most, "they may hold {mib} MiB");
+        }
     }
 }

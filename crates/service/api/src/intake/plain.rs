@@ -141,7 +141,9 @@ pub(super) fn outgrown(alone: bool) -> ApiError {
             format!("this witness carries {what}: slice it yourself (`--slicing client`)");
         return ApiError::new(ErrorCode::TooLarge, message);
     }
-    let message = format!("the tenant's witnesses carry {what}: send fewer at once");
+    let message = format!(
+        "the tenant's witnesses carry {what}, or all tenants' too much: send fewer at once"
+    );
     ApiError::new(ErrorCode::QueueFull, message).retry_after(1000)
 }
 
