@@ -1,6 +1,8 @@
 //! What is said of an upload stays true, and nothing keeps its tenant's next call out.
 
 mod leftovers;
+mod packs;
+mod searches;
 
 use serde_json::json;
 use shardproof_client::Slicing;
