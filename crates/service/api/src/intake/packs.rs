@@ -22,7 +22,8 @@ use tokio::time::{sleep, timeout};
 
 use super::{Held, store_error};
 
-/// A pack takes no more slices once it has this many bytes.
+/// A pack of sparse slices takes no more once it has this many bytes, so that a full-size batch has
+/// one. Other uploads need many packs, and smaller writes of them hold up less.
 pub const FULL: u64 = 2 * Pack::FULL;
 /// Writes of packs that are not full. With one, the last slice would wait for two writes.
 const PARTIAL_WRITES: usize = 2;
@@ -62,6 +63,7 @@ impl Packer {
         self: &Arc<Self>,
         slice: Slice,
         memory: Held,
+        is_sparse: bool,
         write: impl FnOnce(Arrivals) -> F,
     ) -> Written {
         let mut open = self.open();
@@ -79,7 +81,7 @@ impl Packer {
         // If the task has panicked, `written` says so.
         let _ = pack.slices.send((slice, memory));
         let written = pack.written.clone();
-        open.take_if(|pack| pack.bytes >= FULL);
+        open.take_if(|pack| pack.bytes >= if is_sparse { FULL } else { Pack::FULL });
         written
     }
 
@@ -213,7 +215,7 @@ mod tests {
                 sizes.lock().unwrap().push(all.len());
                 Ok(())
             };
-            written.push(packer.add(slice(chunk, 0, bytes), room, write));
+            written.push(packer.add(slice(chunk, 0, bytes), room, true, write));
         }
         end(&packer);
         let ended = Instant::now();

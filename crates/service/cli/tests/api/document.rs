@@ -108,7 +108,7 @@ async fn every_operation_succeeds_as_documented() {
     service.call("alice", "POST /v1/batches/2/skip", "").await.ok();
     let (upload, slices) = (service.open(3, 3).await, service.slices(&service.witness(3)).await);
     assert_eq!(service.get("alice", &format!("{upload}/turn?held=true")).await.ok()["held"], false);
-    // One slice alone makes the very pack that the tenant names below.
+    // So the slice of the pack that the tenant names below is durable.
     for part in [&slices[..1], &slices[1..]] {
         assert_eq!(service.put_slices(&upload, part).await.ok(), names(part));
     }

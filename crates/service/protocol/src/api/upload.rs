@@ -181,7 +181,12 @@ impl Volume {
 
     /// The leader hands light slices straight to workers. Heavy ones are best read from the blob store.
     pub fn is_light(self) -> bool {
-        self.bytes <= Self::FEW_BYTES.max(Self::FEW_BYTES_A_ROW * self.rows)
+        self.bytes <= Self::FEW_BYTES || self.is_sparse()
+    }
+
+    /// Whether they would stay light, however many more there were.
+    pub fn is_sparse(self) -> bool {
+        self.bytes <= Self::FEW_BYTES_A_ROW * self.rows
     }
 }
 

@@ -203,7 +203,7 @@ async fn a_blob_that_was_adopted_outlives_the_interruption_of_its_writer() {
                 Err(_) => usual = usual * 11 / 10,
             }
             adopted
-                .extend(blobs.adopt(&key, |it| Digest::of(it) == digest).await.ok().map(|_| key));
+                .extend(blobs.adopt(&key, |it| blake3::hash(it) == digest).await.ok().map(|_| key));
         }
         adopted
     };

@@ -7,7 +7,7 @@ use futures::stream::BoxStream;
 use futures::{FutureExt, TryStreamExt};
 use shardproof_circuit::Digest;
 use shardproof_coordinator::keys;
-use shardproof_protocol::api::{ApiError, SliceHeader, SliceName};
+use shardproof_protocol::api::{ApiError, SliceHeader, SliceName, Volume};
 use shardproof_slicing::{Slice, Stop};
 
 use super::{SliceState, Upload, slot};
@@ -101,6 +101,7 @@ impl Upload {
     fn store(&self, slice: Slice, memory: Held) -> Result<Option<Written>, ApiError> {
         let name = slice.name;
         self.promise(name)?;
+        let is_sparse = self.volume().is_sparse();
         let mut slots = self.slots();
         let slot = slots.get_mut(&slot(name)).expect("it was promised");
         if slot.place.is_some() {
@@ -108,7 +109,7 @@ impl Upload {
         }
         let (packer, memory) =
             (&self.progress.packer, shrink(memory, name.bytes + BOOKKEEPING_BYTES));
-        let pack = || packer.add(slice, memory, |arrivals| self.clone().write(arrivals));
+        let pack = || packer.add(slice, memory, is_sparse, |arrivals| self.clone().write(arrivals));
         let written = slot.written.get_or_insert_with(pack).clone();
         let is_packed = |slot: &SliceState| slot.written.is_some() || slot.place.is_some();
         if slots.len() == self.slices() && slots.values().all(is_packed) {
@@ -130,7 +131,7 @@ impl Upload {
             }
             // A chunk starts only with all its slices.
             let whole = Vec::from_iter(chunks.into_iter().filter(|&it| self.has_chunk(it)));
-            if self.is_light() && !whole.is_empty() {
+            if self.volume().is_light() && !whole.is_empty() {
                 counted += self.offer(layout.name, layout.place(&whole)).await;
             }
         }
@@ -160,7 +161,7 @@ impl Upload {
         let (Part { bytes, slices, .. }, key) = whole.map_err(store_error)?;
         let uncounted = bytes.len() as u64 - counted;
         self.leader.count_pack(&self.tenant, self.id, uncounted, Duration::ZERO).await?;
-        if self.is_light() {
+        if self.volume().is_light() {
             self.blobs.hold(&key, bytes.clone());
             self.leader.slices_stored(self.id, self.numbered(slices.clone())).await;
         }
@@ -173,7 +174,7 @@ impl Upload {
         self.slots().range((chunk, 0)..(chunk + 1, 0)).count() == usize::from(self.witnesses)
     }
 
-    fn is_light(&self) -> bool {
-        self.progress.volume.lock().expect("no holder panics").is_light()
+    fn volume(&self) -> Volume {
+        *self.progress.volume.lock().expect("no holder panics")
     }
 }
