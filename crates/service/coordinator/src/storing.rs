@@ -188,10 +188,7 @@ pub(crate) async fn save_proof(
 ) -> Result<Proved, Setback> {
     let (record, saved) = Proved::once_saved(spec, public, proof);
     let folder = keys::proofs_of(&spec.job.tenant, spec.job.batch);
-    let proved = saved(match shop.archive.has_given_up().await? {
-        true => save_proof_in(&shop.blobs, &folder, &record).await?,
-        false => Stored::save(&shop.blobs, &folder, &record).await?,
-    });
+    let proved = saved(save_proof_in(&shop.blobs, &folder, &record).await?);
     let public = record.public.iter().map(|it| it.len() + size_of::<String>()).sum::<usize>();
     // A proof that is inline is held twice.
     shop.fresh_proofs.keep(&spec.key, proved.clone(), 2 * (record.proof.len() + public));
