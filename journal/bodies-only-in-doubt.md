@@ -23,6 +23,8 @@ The record of a barrier has each reply's digest and signature, as it had before 
 | stored | five seconds after its first barrier, its end with no proof, or a planned change of leader | no |
 | stored and awaited | any replay that may convict, blame, or a second attempt; always with `--mark-lag 0` | yes |
 
+A body that the bucket refuses is given up once its run is proved. Until then each such run kept 7 MiB in the leader, and its receipt waited. Runs that end with no proof keep theirs, and 256 of those hold their tenant back.
+
 An old run must not wait for its bodies. Runs grow old when the service is late, so the bucket would return to the barrier just when it is busiest.
 
 A lost body used to be rare, and its path was allowed to be rough. Now every crash takes it, so it had to lose nothing.

@@ -18,14 +18,14 @@ The bound on waiting is untouched, since it assumes one proven worker within the
 
 ## No job waits for an audit: open
 
-A tenant's later batches are refused while 256 of its runs wait for their receipts.
+A tenant's later batches stay queued while 256 of its runs wait for their receipts. They used to be refused, but a job with no run adds no journal, and the queue's own limit bounds such jobs.
 
 No fix keeps the other promises. A tenant can cancel and retry faster than the leader replays, and each run keeps its records until it is audited. So either those records [fill the metadata store](tenant-fills-etcd.md), or work is paid or dropped unchecked, or that tenant waits. No other tenant does.
 
 We took the brake out, on real processes with etcd and Garage. The bucket refused to archive receipts, and a tenant cancelled and retried eight batches for 90 s.
 With the brake, etcd stayed at 2,671 keys from the tenth second on. Without it, etcd had 12,093 keys, and gained two with each retry. A full etcd stops every tenant, so the brake stays.
 
-[The full replay](false-steps-are-paid.md#large-runs-the-full-replay) of an unproved run can wait long for idle cores. So such a run, and a later proof that waits with it, do not count toward that refusal.
+[The full replay](false-steps-are-paid.md#large-runs-the-full-replay) of an unproved run can wait long for idle cores. So such a run, and a later proof that waits with it, do not count toward that.
 They count toward the other brake, by which a tenant's jobs are acknowledged but stay queued: a run of 256 chunks as one of its 256, and one of up to 64 chunks as a quarter.
 
 We looked again for a way to do with no brake, and built none of these.
@@ -55,5 +55,14 @@ The real runs are [the case of slices](../strained-bucket.md) in `scripts/overlo
 The model made all four look alike, but on real processes the rate kept falling once every batch was taken.
 Holding has no bound. In the model, with 480 batches in all, 328 calls waited for over 45 s, and one for 174. Our client gives a silent call up after 45 s, and a proxy would end it with no word of when to come again.
 The other transient code, `unavailable`, would send clients to look for another leader. So the refusal stays.
+
+We tried again once barriers no longer waited for the bucket, and [a batch had one pack](../one-pack.md). The refusal and the limit of 32 runs were deleted, and the window and the sparing of keys stayed. The model again passed. Each row is one run of the same case, on a busy machine.
+
+| | proofs a second | proofs in each ten seconds |
+|---|---:|---|
+| **with the refusal** | 3.65 | 27, 45, 47, 43, 44, 49, 30, 41, 34, 14, 27, 27 |
+| without | 3.03 | 36, 47, 46, 45, 48, 31, 19, 16, 18, 27, 16, 20 |
+
+The rate fell to two fifths after 50 s, and overload must not lower it, so both stay. We did not trace the cause. By then about 500 batches wait. Their packs may push earlier ones out of the leader's memory, so that workers read those from the narrow bucket, and their calls near the client's 45 s. The next thing to try is to read a call only once its pack has a place in the window.
 
 `nor_is_a_batch_refused_that_its_tenants_queue_has_room_for` is expected to fail.

@@ -15,7 +15,7 @@
 | Their own rooms for small calculations | Half of `--calculator-memory-mib`, whose default is now at most half of the machine. |
 | Making keys | A third of the machine, and a sixth for the side lane. A larger step runs alone. One that exceeds the whole machine is refused. |
 
-One pool for all kinds [deadlocks](#still-open).
+One pool for all kinds [deadlocks](#the-sum-of-the-bounds).
 
 **Cost.** Tenants who fill a pool with unread downloads or slow calculators make others' large calls wait, or their large answers get `queue_full`. With 8 GiB that takes 16 tenants, or eight to hold up calculators.
 At first a body took its room before it came. An independent test then stopped an honest batch with 16 trickling connections. JSON and slices now count in the pool only once they are whole.
@@ -36,9 +36,9 @@ Past that, a later batch gets `queue_full`. The first unpublished batch is let i
 
 **Cost.** With 8 GiB, four tenants at their own limits hold the others to that reserve, and failed jobs keep their slices until they are skipped. A tenant beyond its reserve makes the leader walk over all unpublished jobs for each upload that it opens.
 
-## Still open
+## The sum of the bounds
 
-The values that slicing carries between chunks are bounded only for each tenant. And the pools and reserves together exceed the machine: with 8 GiB, the calls of 100 tenants may hold 9.6.
+The values that slicing carries between chunks were bounded only for each tenant. And the pools and reserves together exceeded the machine: with 8 GiB, the calls of 100 tenants could hold 9.6.
 We tried two bounds in unit tests, and kept neither.
 
 | tried | result |
@@ -46,7 +46,10 @@ We tried two bounds in unit tests, and kept neither.
 | One pool of 8 GiB for two kinds | Each call took 128 MiB of one kind, and then 64 of the other. All of 63 calls ended, and none of 64. With a pool for each kind, all of 100 did. |
 | One room of three tenants' worth for carried values | A witness keeps those while its upload is open. Three tenants that each left one half sent kept a fourth's out, and that may be its first unpublished batch. With a room each, 40 did not. |
 
-No total can hold for any number of tenants: each is promised its first unpublished batch whatever the others do, and that takes memory.
-`what_all_tenants_calls_may_hold_fits_the_machine` in `api` is expected to fail.
+The pools are now half as large or less. Those 100 tenants may hold 5.7 GiB of 8, or 13.3 of 32. Half-sent bodies have an eighth of the machine beside that.
+Carried values now have an eighth too, and at least 1 GiB. Each tenant has 4 MiB beside that, as for half-sent bodies. Past it a whole file gets `queue_full`, and `shardproof submit` slices the witness itself. That is the second row above, and we now prefer it to a dead leader.
 
-**Tests.** `so_are_those_of_all_tenants_…`, `the_slices_that_all_tenants_…` and `tenants_who_fill_that_room_…` in the coordinator's `core/quota.rs`; `half_sent_bodies_of_many_tenants_…`, `a_thousand_tenants_fill_only_the_pool_…`, `a_hundred_tenants_take_half_as_much_again_…` and `a_small_machine_takes_one_large_step_at_a_time_…` in `api`, and `a_hundred_shares_add_only_a_few_threads` in `slicing`.
+**Cost.** With 8 GiB, eight tenants at their limits make others' large calls wait, four refuse their large answers, and two keep out whole files that carry over 4 MiB. With 32 GiB it takes four times as many.
+Each tenant still adds up to 32 MiB of reserves, since no other may keep its small calls out. So no total holds for any number of tenants, and 8 GiB leaves 100 hostile ones no slack.
+
+**Tests.** `what_all_tenants_calls_may_hold_fits_the_machine` in `api`, and `shares_together_carry_no_more_…` in `slicing`; `so_are_those_of_all_tenants_…`, `the_slices_that_all_tenants_…` and `tenants_who_fill_that_room_…` in the coordinator's `core/quota.rs`; `half_sent_bodies_of_many_tenants_…`, `a_thousand_tenants_fill_only_the_pool_…`, `a_hundred_tenants_take_half_as_much_again_…` and `a_small_machine_takes_one_large_step_at_a_time_…` in `api`, and `a_hundred_shares_add_only_a_few_threads` in `slicing`.
