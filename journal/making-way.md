@@ -31,6 +31,9 @@ A machine's *speed* is (1 − withheld) × room / twice the cell's cores, and at
 
 The quick run had the lowest of those loads, so the table does not show what the change gave. We think that the standbys stalled too in the others, when staying is right, but did not log their side. The leader measured 0.50 and 0.55 withheld. The thresholds come from the cases in `rule.rs`, and were not tuned on separate machines.
 
+At a load average of 50, where the rig's timers were on time, such a leader made way after 3.5 s. Another led 0.1 s later, and no batch took over 3.1 s.
+A leader that shared one core with six busy processes, with two tiny jobs in flight, took 30 s. We did not trace that. A moment with no job ends its plea, which may be the cause.
+
 **The cost.** With a hosted bucket or three regions, a busy leader may be over 80 ms from its stores at all times. It then pleads all the time, and each standby probes the stores twice a second.
 
 ## The first rule

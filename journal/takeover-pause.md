@@ -30,6 +30,8 @@ Neither gain was timed. In two runs with both, the longest pauses were 2.3 and 2
 
 A job whose workers are all back need not wait the 0.3 s for the rest of the fleet. But a chunk may have moved since the last barrier, to a worker that the journal does not name. Its step would be computed twice, against P45. So a planned handover still costs 0.3 s more than the workers' round trips, and misses the aim of 0.5 s. The old leader could hand its successor the list of connected workers, which would end that wait exactly.
 
-## An open question
+## A wrong guess
 
-In two runs latency rose six seconds after the store's member was killed, and we suspected Garage. In a third it was level before and after the kill, in a fourth it fell, and in a fifth it rose again. The machine had no idle core at those times, so only a quiet run can settle it.
+In two runs latency rose six seconds after the store's member was killed, and we suspected Garage. In a third it was level before and after the kill, in a fourth it fell, and in a fifth it rose again. The machine had no idle core at those times.
+
+A last run had timers on time, at 3 batches a second with no straggler or churn. The median was 1.6 s, and stayed there after the member was killed. That blow paused proofs for 1.9 s, and the slowest batch took 3.2 s. A killed leader paused them for 2.0 s, and the slowest took 2.5 s. Chance alone leaves such gaps at that rate.
