@@ -132,6 +132,19 @@ are not kept up to date with the code; [`docs/`](../docs) is. Several cite `scri
 | [barrier-waits-for-etcd](barrier-waits-for-etcd.md) | What must be durable before a challenge leaves? |
 | [bodies-only-in-doubt](bodies-only-in-doubt.md) | When must a reply itself be stored? |
 | [generations](generations.md) | How does a tenant start at any batch, and rewind? |
+| [deletion](deletion.md) | How do old jobs and shared proofs leave a bucket in which no delete is fenced? |
+| [usage](usage.md) | Where do the sums of a tenant's usage come from? |
+| [public-relay](public-relay.md) | How does the relay use several nodes, make few calls, and find its place after a deletion? |
+| [one-pack](one-pack.md) | How does a batch become one object, and which requests does a job still make? |
+| [uploads-overlap](uploads-overlap.md) | When may a tenant's uploads go together? |
+| [statement-filter](statement-filter.md) | How does a leader know that a statement is new, without asking the bucket? |
+| [late-leader](late-leader.md) | Why did lateness cost the leader more, and how many jobs does a full leader let in? |
+| [queues-at-workers](queues-at-workers.md) | Why do requests queue while workers idle? |
+| [takeover-pause](takeover-pause.md) | Where does the pause after a kill or SIGTERM go? |
+| [regions](regions.md) | What do three regions cost, and where should etcd's leader be? |
+| [cold-fleet](cold-fleet.md) | Why were a new fleet's first jobs late? |
+| [default-cut](default-cut.md) | How is a circuit cut when nobody chooses a chunk size? |
+| [the-tape](the-tape.md) | How can a calculator be twenty times as fast, when timing must never choose a witness? |
 
 ## Testing and measuring
 
