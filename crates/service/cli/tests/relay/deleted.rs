@@ -83,6 +83,19 @@ async fn a_withdrawn_proof_is_not_taken_for_a_deleted_one() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn a_repeat_of_a_deleted_batch_is_passed_over() {
+    let rig = with_a_skip(4).await;
+    rig.client.delete_before(3).await.unwrap();
+    rig.submit(5, &[0]).await;
+    rig.submit(6, &[4]).await;
+    let relay = rig.relay("relay", 1, "--confirmations 1");
+    let has_decided = async || !relay.is_running() || said(&relay).contains("batch 6 accepted");
+    eventually("it decides", has_decided).await;
+    assert!(!said(&relay).contains("never take batch 5"), "known issue: the relay has stopped");
+}
+
+#[tokio::test]
 async fn for_a_registry_it_goes_on_at_the_first_that_is_kept() {
     let mut rig = with_a_skip(0).await;
     let registry = rig.use_registry().await;
