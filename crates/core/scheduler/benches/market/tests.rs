@@ -9,7 +9,7 @@ mod world;
 
 use shardproof_scheduler::SECOND;
 
-use self::scenes::{Cell, SCENES, Scene, Trouble};
+use self::scenes::{Cell, Leader, SCENES, Scene, Trouble};
 use self::world::{Tally, World};
 
 fn play(name: &str, seed: u8) -> (Scene, Tally) {
@@ -52,10 +52,13 @@ fn a_job_costs_the_leader_little_more_when_its_workers_or_itself_are_late() {
 
 #[test]
 fn a_leader_at_four_fifths_of_its_capacity_recovers_from_a_stall() {
-    let (_, Tally { latencies, .. }) = play("late-stalled", 0);
-    assert!(latencies[..100].iter().any(|&it| it > 9 * SECOND));
-    let last = latencies.iter().rev().take(100).max().unwrap();
-    assert!(*last < 8 * SECOND, "{last}");
+    let (scene, stalled) = play("late-stalled", 0);
+    assert!(stalled.latencies[..100].iter().any(|&it| it > 9 * SECOND));
+    let leader = scene.leader.map(|it| Leader { trouble: Trouble::None, ..it });
+    let calm = World::new(Scene { leader, ..scene }, 0).play();
+    let [last, usual] =
+        [stalled, calm].map(|it| it.latencies.iter().rev().take(100).sum::<u64>() / 100);
+    assert!(10 * last < 11 * usual && last < 8 * SECOND, "{last} against {usual}");
 }
 
 #[test]

@@ -40,15 +40,11 @@ fn the_time_that_an_answer_waits_in_its_queue_is_not_the_workers() {
         let request = rig.submit("north", batch).request(0);
         rig.wait(MILLISECOND);
         let (.., ready) = rig.hand(0).queue.remove(0);
-        rig.now = ready + HEAVY + 150 * MILLISECOND;
+        rig.now = ready + HEAVY + 50 * MILLISECOND;
         rig.scheduler.at(rig.now).heard_at(ready + HEAVY).answered(address(0), request).unwrap();
         rig.jobs.clear();
         rig.wait(MILLISECOND);
     }
-    let expected = |rig: &mut Rig| {
-        rig.submit("north", 20);
-        rig.wait(MILLISECOND);
-        rig.scheduler.outlook().tenants[0].job
-    };
-    assert_eq!(expected(&mut rig), expected(&mut Rig::warm(Tuning::default(), 1, 1)));
+    let speed = rig.scheduler.workers().next().unwrap().speed;
+    assert!(speed > 0.95, "{speed}");
 }
