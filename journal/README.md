@@ -200,6 +200,7 @@ are not kept up to date with the code; [`docs/`](../docs) is. Several cite `scri
 | [review-restores](review-restores.md) | Did the changes to identity, restores and takeovers hold? |
 | [review-barrier](review-barrier.md) | Did the barrier's promises hold on real processes? |
 | [review-generations](review-generations.md) | What did an independent review find in starts and rewinds? |
+| [review-deletion](review-deletion.md) | What did an independent review find in deletion, and in the check for a restored etcd? |
 | [review-gnark](review-gnark.md) | Could an independent search get a false proof from the gnark frontend? |
 | [weakened-promises](weakened-promises.md) | Which promises had become weaker, and which came back? |
 | [cost-against-dd873cc](cost-against-dd873cc.md) | What do the fixes since dd873cc cost in speed? |

@@ -99,6 +99,38 @@ async fn a_repeat_of_a_lost_spans_batch_is_passed_over() {
     goes_on(&rig, &[0, 2, 3, 4, 6]).await;
 }
 
+/// Span 1 had steps 1 and 2, and was deleted before it was posted. Span 2 has step 3.
+async fn behind_a_deletion() -> Rig {
+    let rig = Rig::start().await;
+    rig.client.set_spans(SpanSettings { mode: SpanMode::Both, from: None }).await.unwrap();
+    span(&rig, 0, &[0]).await;
+    rig.run(0, "--spans --until 1").await;
+    span(&rig, 1, &[1, 2]).await;
+    span(&rig, 3, &[3]).await;
+    rig.client.delete_before(3).await.unwrap();
+    rig
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn a_deleted_span_is_replaced_by_its_batches_under_new_numbers() {
+    let rig = behind_a_deletion().await;
+    span(&rig, 4, &[1]).await;
+    span(&rig, 5, &[2]).await;
+    goes_on(&rig, &[0, 1, 2, 3]).await;
+}
+
+#[tokio::test]
+async fn or_after_a_rewind_to_the_first_batch_that_is_kept() {
+    let rig = behind_a_deletion().await;
+    rig.client.rewind(3).await.unwrap();
+    for step in 1..4 {
+        span(&rig, step + 2, &[step]).await;
+    }
+    rig.run(0, "--spans --until 4").await;
+    rig.expect(&[0, 1, 2, 3]).await;
+}
+
 /// Batches 1 to 3 had no span yet.
 async fn without_batch_1() -> Rig {
     let rig = backed_up().await;
