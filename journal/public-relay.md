@@ -58,7 +58,7 @@ The relay keeps no place, and used to find it by comparing every proof with the 
 | Treat them as batches that a restore has lost | That reads one statement for each, which is 350,000 calls for a year of batches. |
 | **The same, but jump first** | chosen. The contract has no more of the kept proofs than are published, so only that many last positions, and 64 more, are read. |
 
-A position among the deleted ones is taken on trust, unless it holds a withdrawn proof. A repeat of a deleted batch is not known as one, and stops a rollup's relay as any batch from a wrong root does.
+A position among the deleted ones is taken on trust, unless it holds a withdrawn proof. A repeat of a deleted batch is known as one only if its position was read. Otherwise it stops a rollup's relay, as any batch from a wrong root does. The first test of that expected a stop among the last 64 positions, which was a wrong guess.
 
 ## Health
 

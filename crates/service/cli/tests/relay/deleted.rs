@@ -83,13 +83,24 @@ async fn a_withdrawn_proof_is_not_taken_for_a_deleted_one() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn a_repeat_of_a_deleted_batch_is_passed_over() {
+async fn a_repeat_of_a_deleted_batch_is_passed_over_if_the_relay_has_read_its_statement() {
     let rig = with_a_skip(4).await;
     rig.client.delete_before(3).await.unwrap();
     rig.submit(5, &[0]).await;
     rig.submit(6, &[4]).await;
+    rig.run(0, "--until 5").await;
+    rig.expect(&[0, 1, 2, 3, 4]).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn a_repeat_of_a_deleted_batch_is_passed_over() {
+    let rig = with_a_skip(4).await;
+    rig.client.delete_before(5).await.unwrap();
     let relay = rig.relay("relay", 1, "--confirmations 1");
+    let_relays_look(&rig).await;
+    rig.submit(5, &[0]).await;
+    rig.submit(6, &[4]).await;
     let has_decided = async || !relay.is_running() || said(&relay).contains("batch 6 accepted");
     eventually("it decides", has_decided).await;
     assert!(!said(&relay).contains("never take batch 5"), "known issue: the relay has stopped");
