@@ -39,7 +39,7 @@ If no lie is older than the last barrier on record, the attempt is cut short. Ot
 
 No record has a new form. A full attempt after a short one is still blamed frugally.
 
-Later attempts are now [cut short too](bugs/marks-slow-blame.md#a-colluding-third), and a large run replays up to eight chunks.
+Later attempts are now [cut short too](bugs/marks-slow-blame.md#a-colluding-third), and replay up to eight chunks of a large run. We first allowed eight in first attempts too. The slowest of 20 small jobs with `garbage` then took about 4.0 s for 3.65, and nine seeds of ten broke the limit of twice a clean job.
 
 ## What it gains
 

@@ -25,7 +25,7 @@ use shardproof_prover::Combiner;
 
 use super::{
     Finding, Next, Onward, Record, Run,
-    blame::{Attempt, chunks_per_liar},
+    blame::{Attempt, TRIALS_AT_ONCE, chunks_per_liar},
     computation::{Passed, Purpose},
 };
 use crate::Address;
@@ -111,7 +111,12 @@ impl Run {
         let tried = &early.tried;
         let is_theirs = |&chunk: &u32| signers(&self.passed, chunk).any(|it| tried.contains(&it));
         let mut chunks = Vec::from_iter((0..self.assignment.chunks()).filter(is_theirs));
-        if chunks.len() > chunks_per_liar(self.assignment.chunks() as usize) {
+        // Frugal blame would leave more to the fleet, and thorough blame would replay them anyway.
+        let most = match self.journal.attempt() {
+            1 => TRIALS_AT_ONCE,
+            _ => chunks_per_liar(self.assignment.chunks() as usize),
+        };
+        if chunks.len() > most {
             chunks.clear();
         }
         early.pending = chunks.len();
