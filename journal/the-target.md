@@ -219,3 +219,10 @@ What to try, in this order:
 1. Let a leader whose core thread is full hand its cell to a coordinator with time to spare. Until then, let it neither lend nor borrow, and count its own delay against no worker.
 2. Make a request cheaper: reports, planning and opening barriers each take about a third of the thread.
 3. Give new workers work before the load needs them, so that their speeds are known.
+
+## The ninth question
+
+The bucket has left the barrier, a batch is one object, idle workers get keys ahead, and a late leader makes way. All of that was measured with [taped workers](taped-load.md), which download no key, fill no link, and have one circuit.
+
+**With real workers, keys and links, do three coordinators and one store keep a quarter of the target within 10 s, from a cold fleet and through all three outages? And what does a batch then cost their machines?** The second answer says whether 36 cores can carry the whole.
+One machine proves about one such batch a second, so it cannot answer. A quarter of the fleet is one busy cell, which is the smallest size that has the target's queues.
