@@ -85,9 +85,10 @@ impl<C: Contract> Relay<'_, C> {
                 sleep(LEAST_PAUSE).await;
                 self.read_again();
                 bail!(
-                    "the contract lacks a lost or deleted {noun} before {noun} {first}. Submit its \
-                     statement again, as a new batch. After a restore, you can also rewind to the \
-                     first lost batch, and submit the rest again",
+                    "the contract lacks a lost or deleted {noun} before {noun} {first}. Rewind to \
+                     the first lost batch, or after a deletion to the first that is kept. Then \
+                     submit all that the contract lacks, in order. Without spans, it is enough to \
+                     submit the missing statement as a new batch",
                     noun = self.client.noun()
                 );
             }
