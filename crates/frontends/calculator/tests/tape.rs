@@ -6,6 +6,7 @@ mod mutants;
 
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
+use std::time::Duration;
 
 use drawn::Draws;
 use mutants::{Original, compare};
@@ -119,6 +120,28 @@ fn a_lane_that_reads_beyond_its_array_or_never_ends_is_left_to_the_webassembly()
     assert_eq!(served(&tape, &inputs), [true, false, false, false, true, false, false]);
     assert!(calculator.calculate(&inputs[1..2], 1, &Interest::default().wanted(), || ()).is_ok());
     compare(&calculator, &tape, &inputs);
+}
+
+#[test]
+fn a_hint_ends_when_nobody_waits_for_it() {
+    let wasm = calling("function f(a) { var n = 0; while (n != a) { n++; } return n; }");
+    let (calculator, interest) = (Calculator::compile(&wasm).unwrap(), Interest::default());
+    let (wanted, short) = (interest.wanted(), inputs(r#"{"a": 1}"#));
+    // Hints may take twice as long as the sample did.
+    let mut sample = serde_json::to_value(calculator.sample(&short[0], &wanted).unwrap()).unwrap();
+    sample["fuel"] = (1u64 << 35).into();
+    let tape = Tape::trace(&wasm, &serde_json::from_value(sample).unwrap(), ROOM).unwrap();
+    let long = inputs(&format!("[{}]", [r#"{"a": 5000000}"#; 16].join(",")));
+    assert_eq!(served(&tape, &long[..1]), [true]);
+    let mut made = std::thread::scope(|scope| {
+        scope.spawn(move || {
+            std::thread::sleep(Duration::from_millis(100));
+            drop(interest);
+        });
+        tape.run(Kernel::current(), &long, &wanted)
+    });
+    // The last lane's turn would have come after many seconds.
+    assert!(made.pop().unwrap().is_none());
 }
 
 #[test]

@@ -13,6 +13,7 @@ use super::memory::{ELEMENT, Fence, Memory};
 use super::module::Module;
 use super::operators::Number;
 use super::{Traced, ensure};
+use crate::Wanted;
 
 /// Of one call's arguments, and of its results.
 const MAX_ELEMENTS: usize = 1 << 16;
@@ -100,14 +101,15 @@ impl<'a> Machine<'a> {
 pub struct Hints<'a> {
     module: &'a Module,
     allowed: Effort,
+    wanted: &'a Wanted,
     /// It is made anew after a failure, which may leave anything behind.
     machine: Option<Machine<'a>>,
 }
 
 impl<'a> Hints<'a> {
-    /// Each lane is `allowed` so much for all its hints.
-    pub fn new(module: &'a Module, allowed: Effort) -> Self {
-        Self { module, allowed, machine: None }
+    /// Each lane is `allowed` so much for all its hints. They fail once they are no longer `wanted`.
+    pub fn new(module: &'a Module, allowed: Effort, wanted: &'a Wanted) -> Self {
+        Self { module, allowed, wanted, machine: None }
     }
 
     /// The results, of which some may be unset. It adds to what the lane has `spent`.
@@ -127,6 +129,7 @@ impl<'a> Hints<'a> {
                 allowed,
             ),
         };
+        it.wanted = Some(self.wanted);
         let Fence { results, frame } = hint.fence.clone();
         (it.spent, it.depth, it.memory.size) = (*spent, hint.depth, 0);
         it.memory.grow(hint.size)?;

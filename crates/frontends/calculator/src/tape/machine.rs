@@ -10,6 +10,7 @@ use super::memory::{ELEMENT, Memory};
 use super::module::Module;
 use super::runtime::Builtin;
 use super::{Traced, ensure};
+use crate::Wanted;
 
 /// Of calls and arms together.
 const MAX_DEPTH: usize = 128;
@@ -57,6 +58,8 @@ pub struct Machine<'a> {
     pub graph: Graph,
     pub spent: Effort,
     pub allowed: Effort,
+    /// Only for hints. A trace goes on though nobody waits for it.
+    pub wanted: Option<&'a Wanted>,
     pub depth: usize,
     /// Within the function of circom that is being tried.
     pub forks: usize,
@@ -68,7 +71,8 @@ pub struct Machine<'a> {
 impl<'a> Machine<'a> {
     pub fn new(module: &'a Module, memory: Memory, graph: Graph, allowed: Effort) -> Self {
         let (stack, spent, hinted, hints) = Default::default();
-        Self { module, memory, stack, graph, spent, allowed, depth: 0, forks: 0, hinted, hints }
+        let (wanted, depth, forks) = (None, 0, 0);
+        Self { module, memory, stack, graph, spent, allowed, wanted, depth, forks, hinted, hints }
     }
 
     #[inline(always)]
@@ -86,6 +90,7 @@ impl<'a> Machine<'a> {
     #[inline(always)]
     pub fn check_effort(&self) -> Traced<()> {
         let (work, fuel) = (self.spent.work, self.spent.all_fuel());
+        ensure(self.wanted.is_none_or(Wanted::is_still), "nobody waits for it")?;
         ensure(self.graph.has_room(), "it has too many operations")?;
         ensure(work <= self.allowed.work && fuel <= self.allowed.fuel, "it runs too long")
     }
