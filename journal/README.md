@@ -175,6 +175,7 @@ are not kept up to date with the code; [`docs/`](../docs) is. Several cite `scri
 | [promise-runs](promise-runs.md) | What did each run of the check of the promises find? |
 | [simulator-runs](simulator-runs.md) | Which of 97,100 fresh seeds failed? |
 | [reviews](reviews.md) | What did each independent review up to 80150ee find, and what became of it? |
+| [review-tape](review-tape.md) | Does a tape give the WebAssembly's bytes, and what can its hints cost a leader? |
 | [review-known-bugs](review-known-bugs.md) | What did an independent review find in the fixes since 80150ee, and in the tests that changed? |
 | [review-rows-and-inputs](review-rows-and-inputs.md) | What did another find in the quintic layout and the calculators? |
 | [review-stacked-and-registry](review-stacked-and-registry.md) | What did one find in stacked witnesses, the registry and the MSM? |

@@ -181,6 +181,7 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [A restore deleted a later metadata store that had lost one record](headless-store-is-dropped.md)
 - [The autoscaler stopped busy workers after a partition](healed-partition-stops-busy-workers.md)
 - [An upload that nobody was told of outlived its call, or died during it](hidden-uploads.md)
+- [A tape's hints went on after their caller had left](hints-outlive-their-call.md)
 - [Honest work went unpaid as `unchecked`](honest-work-goes-unchecked.md)
 - [A huge deadline wrapped round](huge-deadline-wraps.md)
 - [Workers who fetched nothing kept a job from starting](idle-downloads-hold-a-job.md)
@@ -451,6 +452,7 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [`restore` passed over the slices that a trial needed](three-lists-of-needs.md)
 - [A revoked token lived on, since the coordinator could not read the new file](token-file-loses-its-readers.md)
 - [A revoked token stayed in the file](token-race.md)
+- [A tracer keeps the descriptors that its command inherited](tracer-holds-descriptors.md)
 - [A true claim did not stand](true-claim-does-not-stand.md)
 - [Two liars made the leader do most of a proof](two-liars-make-the-leader-prove.md)
 - [The manual's steps for two lost etcd disks failed](two-lost-etcd-disks.md)
