@@ -1,6 +1,6 @@
 # Review of the tape
 
-A reviewer who wrote none of it read the tracer and tried 0db82e59 on real processes, against 85404b6c, which has no tapes. No test had been replaced.
+A reviewer who wrote none of it read the tracer and tried 0db82e59 on real processes, against 85404b6c, which has no tapes. Its author had replaced no test.
 
 ## Found
 
@@ -29,6 +29,13 @@ A circuit that assigns a function's short array to a longer one was rightly refu
 - **A service.** 29 batches, stated or not, with failed asserts, a cancel, six kills of the leader just after a start or a first witness, and three replaced calculators. All gave the expected statement or reason, and nobody was convicted. A batch had the same proof before and after the tape. The same held with `--calculator-memory-mib 300`.
 - **Spans.** Twelve batches from Python and the command gave three spans that verify.
 - **Hints, by reading.** They have no import, their depth is bounded, their memory is about what the module declares, and a panic leaves the lanes to the WebAssembly. We found no way to a panic.
+
+## The audit of pay
+
+`tests/pay/run.py --seed 706499` held through its first act, with 593 lots, and convicted only the liar. After the change of price it failed: it wanted 103,976,335,000 wei for a worker whose receipts add up to 107,372,630,000.
+The gap is exactly one run, whose receipt a restore had lost before its payslip went out. The audit wrote that off as if the books were lost, though they had been kept. It now writes off only what the books lack.
+
+A run of one act then passed every check of pay, and failed only the demand for a claim, since its books were never lost. We do not know that it met this case again. No run of all four acts has been made with tapes.
 
 ## Not tried
 

@@ -123,6 +123,9 @@ class Auditor:
         """Nobody has those receipts any more, so claims must pay whatever the books now lack of them."""
         self.stage.stake("collect", name)
         runs, paid = self.unannounced(Record(self.stage.dir / name), worker), self.by_contract[worker]
+        # Books that were kept, or put back, may still have such a receipt.
+        kept = {it["digest"] for it in self.receipts()}
+        runs = [run for run in runs if self.digests[run] not in kept]
         feed, left = self.stage.json(f"receipts --token {token('market')}"), Counter()
         for receipt in (it["receipt"]["receipt"] for it in feed):
             for account in (it for it in receipt["workers"] if it["worker"].lower() == worker):
