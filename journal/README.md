@@ -203,6 +203,7 @@ are not kept up to date with the code; [`docs/`](../docs) is. Several cite `scri
 | [review-generations](review-generations.md) | What did an independent review find in starts and rewinds? |
 | [review-deletion](review-deletion.md) | What did an independent review find in deletion, and in the check for a restored etcd? |
 | [review-gnark](review-gnark.md) | Could an independent search get a false proof from the gnark frontend? |
+| [review-fleet](review-fleet.md) | What did an independent test find in making way, the last resort and early blame? |
 | [review-deletion](review-deletion.md) | What did an independent test find in deletion, retention and usage? |
 | [weakened-promises](weakened-promises.md) | Which promises had become weaker, and which came back? |
 | [cost-against-dd873cc](cost-against-dd873cc.md) | What do the fixes since dd873cc cost in speed? |
