@@ -17,6 +17,7 @@ A tester who wrote none of it tried [making way](making-way.md), the leader as l
 | The check of the promises, seed 71101: 3 minutes at twice the pace | 81 faults, 18 terms, 1,254 proofs verified, 17 verdicts. All that was judged held. P30 was not, as above. |
 | Two cells, seed 71103: 1.5 minutes at twice the pace | 34 faults, 1,086 proofs verified, 40 verdicts. All held. |
 | `starved-leader`, seed 71102 | All held. Six leaders had an offer after 3.6 to 11.9 s. The longest silence was 0.8 s. |
+| `slow-worker` and `cheater` with no lag of marks, seed 71104 | 690 proofs verified, 23 verdicts. All held. |
 | A leader's links slow by 250 ms, among three regions | The rate came back to the 10 a second that were offered. The slowest batch took 20.4 s, where the aim is 15. |
 | Two runs with liars hired in pairs, one to lie early and one late, in several jobs at once. 12 leaders were killed or stopped. | 722 jobs were proved, 128 of them after a failed attempt. All 88 liars were convicted, and nobody else. None was paid in any of the 181 cases of a liar and a run. P42 held. |
 | The second of those logged every request. | In 57 runs a worker saw a second challenge, always after a verdict on a liar of that run. 16 attempts with a false commitment ended before their openings, two of them with a second liar. |
