@@ -1,0 +1,12 @@
+# A cold start can send the next jobs to far workers
+
+**Open.** `one_liar_at_most_doubles_a_small_job` holds for seeds 0 to 8 with `garbage` and `lie:wires`, where the slowest job takes 1.76 to 1.94 times a clean one. In seed 9, two jobs of twenty take 4.4 to 4.8 s, and a clean one takes 1.88.
+
+Blame is not the cause: it takes about 0.16 s there, as elsewhere. The layout is.
+
+- The 14 workers at 20 ms did the cold fleet's first job, and came out of it with 0.3 to 0.7 s of penalty each. Five jobs later they still had 0.2 to 0.4 s, though they had kept time.
+- The workers at 80 ms had not been asked in that job, and most had none.
+- The layout counts a penalty as load. Once the liar's conviction had removed a fast near worker, a plan with the far ones seemed quicker. Its barriers take 1.9 s, where the near workers' take 1.5.
+- A spoiled job pays that twice. It stops as the penalties fade.
+
+We have not traced why the first job earned penalties, and suspect its downloads of keys. Nothing has been tried. A fix changes every job's layout, and not only a spoiled one's.
