@@ -47,7 +47,7 @@ Most are of `taped-333` with four to six seeds, where like builds differ by 0.1 
 | Foretelling other runs' `open`, and keeping first steps out of its way | 0.15 s worse. |
 | A detour that ignores a worker's other runs | `wires` gains, and the light barriers lose 0.2 s. |
 | Always using the workers at 80 ms; weighting load by 1.5 to 3; counting later turns as load; another price on distance | Within the noise, or worse. |
-| Late at 1.2 times the expected time, and not 1.4; no budget for hedges; no charge for a hedge's work | Within the noise. So a straggler is hedged about as early as it can be seen. |
+| Late at 1.2 times the expected time, and not 1.4; no budget for hedges; no charge for a hedge's work | Within the noise. We concluded that a straggler was hedged about as early as it can be seen, [wrongly](earlier-hedges.md). |
 
 Our first guess was that keys were too scarce. With three chunks' keys on every worker the median was the same.
 

@@ -54,11 +54,13 @@ fn a_job_costs_the_leader_little_more_when_its_workers_or_itself_are_late() {
 fn a_leader_at_four_fifths_of_its_capacity_recovers_from_a_stall() {
     let (scene, stalled) = play("late-stalled", 0);
     assert!(stalled.latencies[..100].iter().any(|&it| it > 9 * SECOND));
+    let slowest = stalled.latencies.iter().rev().take(100).max().unwrap();
+    assert!(*slowest < 8 * SECOND, "{slowest}");
     let leader = scene.leader.map(|it| Leader { trouble: Trouble::None, ..it });
     let calm = World::new(Scene { leader, ..scene }, 0).play();
     let [last, usual] =
         [stalled, calm].map(|it| it.latencies.iter().rev().take(100).sum::<u64>() / 100);
-    assert!(10 * last < 11 * usual && last < 8 * SECOND, "{last} against {usual}");
+    assert!(10 * last < 11 * usual, "{last} against {usual}");
 }
 
 #[test]

@@ -126,15 +126,20 @@ impl Scheduler {
         let soon = self.now + JITTER + run.work(run.barrier, run.barrier > 0, quickest);
         let (patience, slack) = (self.patience(run), self.slack.at(self.now));
         let (may_move, mut slow) = (self.may_move(run) && self.fleet.has_idle(), Vec::new());
+        // Idle workers and an unspent budget make a hedge cheap, so lateness then counts twice.
+        let haste = Time::from(may_move && self.saves_time());
         for (&chunk, slot) in &run.slots {
             let workers = || self.placed(run, slot).map(|at| &self.fleet.workers[at]);
             if !(1..MOST_PLACED).contains(&self.placed(run, slot).count()) {
                 continue;
             }
-            let is_late = workers().all(|worker| worker.lateness(self.now) > patience);
+            let lateness = workers().map(|worker| worker.lateness(self.now)).min().unwrap_or(0);
+            let is_late = lateness > patience;
             if (is_late || may_move) && self.now >= slot.next_offer[usize::from(is_late)] {
                 let eta = |it: &Worker| Some(it.eta(it.owes(slot.request)?, self.now, slack));
-                let eta = workers().filter_map(eta).min().filter(|&eta| eta > soon);
+                let more = haste * lateness.saturating_sub(patience);
+                let eta = workers().filter_map(eta).min().map(|eta| eta + more);
+                let eta = eta.filter(|&eta| eta > soon);
                 slow.extend(eta.map(|eta| (Reverse(eta), chunk, is_late)));
             }
         }
