@@ -140,6 +140,7 @@ are not kept up to date with the code; [`docs/`](../docs) is. Several cite `scri
 | [statement-filter](statement-filter.md) | How does a leader know that a statement is new, without asking the bucket? |
 | [late-leader](late-leader.md) | Why did lateness cost the leader more, and how many jobs does a full leader let in? |
 | [queues-at-workers](queues-at-workers.md) | Why do requests queue while workers idle? |
+| [earlier-hedges](earlier-hedges.md) | How long does a late request wait for its hedge, on a fleet with idle workers? |
 | [takeover-pause](takeover-pause.md) | Where does the pause after a kill or SIGTERM go? |
 | [regions](regions.md) | What do three regions cost, and where should etcd's leader be? |
 | [cold-fleet](cold-fleet.md) | Why were a new fleet's first jobs late? |
@@ -205,6 +206,8 @@ are not kept up to date with the code; [`docs/`](../docs) is. Several cite `scri
 | [review-gnark](review-gnark.md) | Could an independent search get a false proof from the gnark frontend? |
 | [review-fleet](review-fleet.md) | What did an independent test find in making way, the last resort and early blame? |
 | [review-deletion](review-deletion.md) | What did an independent test find in deletion, retention and usage? |
+| [review-fleet](review-fleet.md) | Did making way, the last resort and early blame keep the promises? |
+| [review-tape](review-tape.md) | Could an independent test make a tape give other bytes? |
 | [weakened-promises](weakened-promises.md) | Which promises had become weaker, and which came back? |
 | [cost-against-dd873cc](cost-against-dd873cc.md) | What do the fixes since dd873cc cost in speed? |
 | [taped-load](taped-load.md) | How do 32 cores try the traffic of 1,000 workers, with no change to the service? |

@@ -177,6 +177,35 @@ A job is 4.0 s over the limit.
 
 [The barrier's change by itself](barrier-waits-for-etcd.md#what-it-gains) is nearly all of the gain in rate and waits.
 
+## Through the outages
+
+0db82e59 has [one pack](one-pack.md), [keys for a cold fleet](cold-fleet.md), [a cheaper late leader](late-leader.md) and [the new rule for making way](making-way.md). It ran in turn with 85404b6c, which has none of them, on 32 cores of an AMD EPYC.
+Both ran under 0db82e59's lab, so with its workers and its client: only the coordinators differ. In each run of 80 s a leader is killed, then etcd's leader and its Garage node, and then a leader is held to half of its CPU. All 1,200 proofs of each verified, and blame was exact.
+
+```
+shardproof-lab taped --scenario market --outages target --jobs 1200 --cells 3 --cpus 0-13:14-21:22-31 --binaries DIR
+```
+
+| three cells: each run, in order | 85404b6c | 0db82e59 |
+|---|---|---|
+| All jobs, the cold ones too: 99% within, s | 15.4; 20.5; 12.7 | **8.3; 8.1; 8.9** |
+| The slowest | 19.7; 24.3; 14.8 | 9.4; 9.9; 11.5 |
+| Over 10 s, of 1,200 | 158; 236; 50 | 0; 0; 4 |
+| The slowest of the first ten seconds | 19.7; 24.3; 14.8 | 9.4; 9.9; 8.4 |
+| The median after those | 6.0; 6.8; 5.0 | 4.5; 4.3; 4.6 |
+| One job alone | 3.2; 3.6; 3.6 | 3.1; 2.8; 3.7 |
+| Between barriers: the median, ms | 56; 70; 36 | 28; 25; 36 |
+| A job's CPU in coordinators, ms | 755; 739; 729 | 674; 679; 698 |
+| In Garage | 276; 269; 257 | 209; 210; 217 |
+| In etcd | 75; 65; 79 | **86; 88; 83** |
+| A coordinator's peak MiB | 1,815; 1,946; 1,556 | 1,311; 1,168; 1,518 |
+| CPU that the host withheld, % | 2.7; 2.2; 0.7 | 2.7; 1.0; 2.2 |
+
+The changes were timed only together. Much of the gain is the cold start's: 85404b6c still had that backlog when its leader was killed. A job now spends 1.4 s in `wires`, 0.8 in `open`, 1.1 in the other ten barriers, 0.5 between barriers, and 0.9 before and after them.
+
+**One cell collapsed in two runs of three.** Each of 0db82e59's runs was followed by one with `--cells 1`. The first two were stopped after 230 s, with jobs taking 130 s and uploads refused for a busy bucket. The third ended, with a median of 6.8 s, 99% within 20.2 s, and 247 jobs late, most of them while its leader was held back.
+The scheduler's model [had stopped collapsing](late-leader.md), so the cause lies in what that leaves out. We kept no logs, and did not trace it. The first suspect is that a run older than five seconds stores its replies, so that lateness loads the bucket, and a strained bucket holds runs back.
+
 ## What small changes gain
 
 [Another allocator](allocator.md#jemalloc-for-small-blocks) halves the core thread's time, and is in. These are not.

@@ -41,6 +41,7 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [The campaign's liars could die out](campaigns-liars-die-out.md)
 - [A run that ended in its first blame got no audit behind eight others](cancelled-blame-gets-no-audit.md)
 - [A restore that caught up with the archive checked none of it](catching-up-checks-nothing.md)
+- [Soon after a cold start, a small job may go to far workers](cold-start-sends-jobs-far.md)
 - [The campaign sometimes deleted both anchors](campaign-deletes-both-anchors.md)
 - [A cell was added on another service's bucket](cell-added-on-anothers-bucket.md)
 - [A cell went to a coordinator that could not serve it, and stayed there](cell-goes-to-an-unfit-coordinator.md)
