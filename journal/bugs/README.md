@@ -295,6 +295,7 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [An elected coordinator hung for ever, and kept the term](opening-hangs.md)
 - [Ordinary files were refused, or got a message that hid the cause](ordinary-files-refused.md)
 - [A worker's slices let a repeated call restart a cancelled job](other-slices-restart-a-job.md)
+- [A damaged copy of a pack was not mended](pack-never-mended.md)
 - [A paid claim stood again once old files were dropped](paid-claim-stands-again.md)
 - [`market --paid` was ignored for receipts that it had read](paid-is-ignored.md)
 - [A panic in early proving would have ended every term](panic-in-early-proving.md)

@@ -54,9 +54,26 @@ impl Blobs {
             }
         };
         let is_whole = |pack: &Bytes| pack_check::start(key, pack).is_some();
-        let mend = async { self.write(key, hurried.get_under(&copy, &is_whole).await?).await };
+        // The caller's limit is that of its part. No URL writes to this store, so the pack is ours.
+        let unlimited = hurried.at_most(u64::MAX);
+        let mend = async { self.write(key, unlimited.get_under(&copy, &is_whole).await?).await };
         let mended = mend.await.is_ok();
         tracing::warn!(mended, "{failure}, so its copy was read");
         Ok(bytes)
     }
+}
+
+#[tokio::test]
+async fn a_reader_that_takes_only_its_own_slice_mends_the_whole_pack() {
+    let dir = tempfile::tempdir().unwrap();
+    let (blobs, key) = (Blobs::embedded(dir.path()).unwrap(), "upload/pack-1");
+    let mut pack = vec![7; 100];
+    pack_check::write(key, &mut pack);
+    blobs.put(key, pack.clone().into()).await.unwrap();
+    let first = dir.path().join("blobs").join(key);
+    std::fs::write(&first, [0; 100]).unwrap();
+
+    let (reader, slice) = (blobs.at_most(10), super::part_key(key, 40..50));
+    assert_eq!(reader.get(&slice, blake3::hash(&[7; 10])).await.unwrap(), pack[40..50]);
+    assert_eq!(std::fs::read(first).unwrap(), pack);
 }
