@@ -203,6 +203,7 @@ are not kept up to date with the code; [`docs/`](../docs) is. Several cite `scri
 | [review-barrier](review-barrier.md) | Did the barrier's promises hold on real processes? |
 | [review-generations](review-generations.md) | What did an independent review find in starts and rewinds? |
 | [review-deletion](review-deletion.md) | What did an independent review find in deletion, and in the check for a restored etcd? |
+| [review-packs](review-packs.md) | Did the single pack, the filter of statements and the relay's nodes hold on real processes? |
 | [review-gnark](review-gnark.md) | Could an independent search get a false proof from the gnark frontend? |
 | [review-fleet](review-fleet.md) | What did an independent test find in making way, the last resort and early blame? |
 | [review-deletion](review-deletion.md) | What did an independent test find in deletion, retention and usage? |
