@@ -209,6 +209,7 @@ are not kept up to date with the code; [`docs/`](../docs) is. Several cite `scri
 | [review-deletion](review-deletion.md) | What did an independent test find in deletion, retention and usage? |
 | [review-fleet](review-fleet.md) | Did making way, the last resort and early blame keep the promises? |
 | [review-tape](review-tape.md) | Could an independent test make a tape give other bytes? |
+| [review-packs](review-packs.md) | Did the single pack, the filter of statements and the relay's nodes hold? |
 | [weakened-promises](weakened-promises.md) | Which promises had become weaker, and which came back? |
 | [cost-against-dd873cc](cost-against-dd873cc.md) | What do the fixes since dd873cc cost in speed? |
 | [taped-load](taped-load.md) | How do 32 cores try the traffic of 1,000 workers, with no change to the service? |

@@ -237,6 +237,7 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [Pay whose receipt was lost twice came out of later pay](lost-receipts-swallow-later-pay.md)
 - [A liar went free if its stored replies were lost](lost-replies-free-a-liar.md)
 - [One damaged blob of a journal dropped a barrier from the receipt](lost-replies-go-unpaid.md)
+- [A restarted relay left a withdrawn post waiting](restarted-relay-leaves-a-withdrawn-post.md)
 - [A run that etcd had lost began again under its id](lost-run-begins-again.md)
 - [No claim stood for the accepted work of a run that a restore had lost](lost-run-gives-no-claim.md)
 - [A lost run gave no claim if its payslip had come](lost-run-with-a-payslip.md)
