@@ -1,7 +1,7 @@
 //! Branches on unknown values. Both arms of an `if` are run, and what they leave is merged. An arm
 //! that fails becomes a guard, which is always sound: its lanes are left to the WebAssembly.
 
-use super::code::Step;
+use super::code::Action;
 use super::graph::Value;
 use super::machine::{End, Frame, Machine, UNSET};
 use super::memory::Cell;
@@ -31,7 +31,7 @@ fn place(cell: &Cell) -> (usize, usize) {
 impl<'a> Machine<'a> {
     /// Takes the branch that tests `value`, from the step `at`. If it joins, `at` is where to go on.
     pub fn branch(&mut self, frame: Frame<'a>, value: Value, at: &mut u32) -> Traced<End> {
-        use Step::*;
+        use Action::*;
         let mut truth = self.graph.truth(value);
         if let IsZero = frame.function.steps[*at as usize] {
             (truth, *at) = (self.graph.not(truth), *at + 1);

@@ -3,7 +3,7 @@
 
 use std::collections::HashSet;
 
-use super::code::{END, Function, MAX_FOLDED, Step};
+use super::code::{Action, END, Function, MAX_FOLDED};
 use super::graph::{Graph, Value};
 use super::hints::Hint;
 use super::memory::{ELEMENT, Memory};
@@ -128,45 +128,45 @@ impl<'a> Machine<'a> {
                 value => Ok(value),
             };
             match *step {
-                Step::Const(x) => self.stack.push(x),
-                Step::Get(index) => self.stack.push(local(index)?),
-                Step::Sum(index, x) => self.stack.push(add(local(index)?, x)),
-                Step::Set(index) => self.stack[base + index as usize] = self.pop(),
-                Step::Tee(index) => {
+                Action::Const(x) => self.stack.push(x),
+                Action::Get(index) => self.stack.push(local(index)?),
+                Action::Sum(index, x) => self.stack.push(add(local(index)?, x)),
+                Action::Set(index) => self.stack[base + index as usize] = self.pop(),
+                Action::Tee(index) => {
                     self.stack[base + index as usize] = self.stack[self.stack.len() - 1]
                 }
-                Step::Plus(x) => self.change(|a| add(a, x)),
-                Step::Index(size, index) => {
+                Action::Plus(x) => self.change(|a| add(a, x)),
+                Action::Index(size, index) => {
                     let first = local(index)?;
                     self.change(|a| add(first, size.wrapping_mul(a as u32)));
                 }
-                Step::Add | Step::Sub | Step::Mul | Step::Binary(_) => {
+                Action::Add | Action::Sub | Action::Mul | Action::Binary(_) => {
                     let b = self.pop();
                     self.change(|a| match step {
-                        Step::Binary(apply) => apply(a, b),
-                        Step::Add => add(a, b as u32),
-                        Step::Sub => add(a, (b as u32).wrapping_neg()),
+                        Action::Binary(apply) => apply(a, b),
+                        Action::Add => add(a, b as u32),
+                        Action::Sub => add(a, (b as u32).wrapping_neg()),
                         _ => (a as u32).wrapping_mul(b as u32).into(),
                     });
                 }
-                Step::IsZero => self.change(|a| (a == 0).into()),
-                Step::Load { offset, bytes } => {
+                Action::IsZero => self.change(|a| (a == 0).into()),
+                Action::Load { offset, bytes } => {
                     let from = self.pop() as usize + offset as usize;
                     self.stack.push(match bytes {
                         4 => self.memory.load(from, 4)?,
                         _ => self.memory.load(from, bytes.into())?,
                     });
                 }
-                Step::Store { offset, bytes } => {
+                Action::Store { offset, bytes } => {
                     let (value, to) = (self.pop() as u32, self.pop() as usize + offset as usize);
                     self.memory.store(to, bytes.into(), value)?;
                 }
-                Step::Fill { local: index, offset, from, count } => {
+                Action::Fill { local: index, offset, from, count } => {
                     let to = add(local(index.into())?, offset) as usize;
                     self.charge_elements(count.into())?;
                     self.memory.fill(to, from as usize, count.into())?;
                 }
-                Step::CopyArray { count, to, from } => {
+                Action::CopyArray { count, to, from } => {
                     let [len, first, second] = [local(count)?, local(to)?, local(from)?];
                     self.charge_elements(len)?;
                     self.memory.copy_many(first as usize, second as usize, len as usize)?;
@@ -178,12 +178,12 @@ impl<'a> Machine<'a> {
                     }
                     self.stack.push(0);
                 }
-                Step::Drop => _ = self.pop(),
-                Step::Jump(to) => at = self.check_effort().and(Ok(to))?,
-                Step::JumpIf(to) if self.pop() != 0 => at = self.check_effort().and(Ok(to))?,
-                Step::If { otherwise, .. } if self.pop() == 0 => at = otherwise,
-                Step::JumpIf(_) | Step::If { .. } => {}
-                Step::Builtin(Builtin::IsTrue) => {
+                Action::Drop => _ = self.pop(),
+                Action::Jump(to) => at = self.check_effort().and(Ok(to))?,
+                Action::JumpIf(to) if self.pop() != 0 => at = self.check_effort().and(Ok(to))?,
+                Action::If { otherwise, .. } if self.pop() == 0 => at = otherwise,
+                Action::JumpIf(_) | Action::If { .. } => {}
+                Action::Builtin(Builtin::IsTrue) => {
                     let from = self.pop() as usize;
                     match self.memory.get(from)? {
                         Value::Small(x) => self.stack.push((x != 0).into()),
@@ -195,12 +195,12 @@ impl<'a> Machine<'a> {
                     }
                     self.spent.fuel += Builtin::IsTrue.fuel();
                 }
-                Step::Builtin(builtin) if self.builtin(builtin)? == End::Failed => {
+                Action::Builtin(builtin) if self.builtin(builtin)? == End::Failed => {
                     return Ok(End::Failed);
                 }
-                Step::Call(index) if self.call(index)? == End::Failed => return Ok(End::Failed),
-                Step::Builtin(_) | Step::Call(_) => {}
-                Step::CallIndirect(kind) => {
+                Action::Call(index) if self.call(index)? == End::Failed => return Ok(End::Failed),
+                Action::Builtin(_) | Action::Call(_) => {}
+                Action::CallIndirect(kind) => {
                     let index = self.module.table.get(self.pop() as usize).ok_or("it traps")?;
                     let function = self.function(*index)?;
                     ensure(function.kind == kind, "it traps")?;
@@ -208,7 +208,7 @@ impl<'a> Machine<'a> {
                         return Ok(End::Failed);
                     }
                 }
-                Step::Return => {
+                Action::Return => {
                     self.stack.drain(base..self.stack.len() - function.results);
                     return Ok(End::Returned);
                 }
