@@ -226,3 +226,37 @@ The bucket has left the barrier, a batch is one object, idle workers get keys ah
 
 **With real workers, keys and links, do three coordinators and one store keep a quarter of the target within 10 s, from a cold fleet and through all three outages? And what does a batch then cost their machines?** The second answer says whether 36 cores can carry the whole.
 One machine proves about one such batch a second, so it cannot answer. A quarter of the fleet is one busy cell, which is the smallest size that has the target's queues.
+
+**The rate held, and the times were missed. No machine had IFMA, so the workers were the limit.** 0db82e59 ran with one cell, on three coordinators of eight cores and three stores' machines of four. 256 workers and eight tenants' machines were placed as before, with 16 tenants. `--expected-workers 1000` gave the whole fleet's cut: 39 chunks of `payments`, and 126 of `sha256`.
+A batch took the workers about 60 core-seconds, where it takes 25 with IFMA. So a second run followed on the same fleet with new circuits, at the rate that leaves it as busy as the target's. Every proof verified, and exactly the liars were convicted. [results/target](../results/target) has both.
+
+| | 3.75 a second, for 300 s | 1.5 a second, for 150 s |
+|---|---|---|
+| Batches | 1,125 | 225 |
+| Within 10 s | **3.9%** | **92%** |
+| Median; 90%; the slowest, s | 15.6; 25.5; 66.2 | 6.0; 9.3; 15.0 |
+| The median of `payments`; of `sha256` | 15.1; 46.5 | 5.9; 8.2 |
+| Spoiled, and their median | 53; 20.3 s | 10; 9.3 s |
+| `wires`; `open`; the other barriers; between them, s | 3.5; 1.8; 2.7; 0.65 | 1.7; 1.0; 1.2; 0.24 |
+| Busy cores of a workers' machine's eight: at 20; 80; 180 ms | 7.4; 7.0; 6.4 | 4.0; 2.0; 0.5 |
+| Busy cores of the three coordinators together | 6.5 | 3.3 |
+| Of the three stores' machines together | 7.1 | 2.7 |
+| MB a batch that the workers' machines received | about 85 | about 20 |
+| The most cores that a host withheld, on average | 0.5 | 0.3 |
+
+The machines' cores and bytes include the tunnels between them, so both err high. A new worker still lied every ten seconds, so a batch met four and ten times the target's liars.
+
+**The store's fault was only half played.** Our start script gave `bench-outages` no process for Garage, so only etcd's leader was killed. The script still said that it had killed both.
+
+- **Nothing collapsed,** though the fleet was nearly nine tenths busy. The queue stayed level, and another coordinator led within a second of each kill. `sha256` took most of the wait.
+- **The stores' cores may be the next limit.** A batch cost their machines about 1.9 core-seconds in both runs, against 0.3 in the taped load, and the coordinators' 1.8 to 2.2 against 0.7. At 15 a second that would be 28 cores of 12, and 27 of 24. Some of it is fixed, and some is the tunnels. We did not split it.
+- **Keys are most of the bytes.** A batch's slices are about 5 MB. On a full fleet requests go to workers that lack their keys, and those come from the store. The taped load downloads no key, so it cannot show this.
+- **Making way was unreliable.** In the first run the leader that was held to half of its CPU kept its cell for the whole minute. In the second it made way after 4 s. Three other times a leader made way with no fault of ours, on a reading that 43 to 50% of its time was withheld. Its host's average was under a tenth, so those were short spells, or the gauge is wrong.
+
+What to try, in this order:
+
+1. Count the bytes of keys and the stores' CPU by cause, and keep keys off the stores: standbys' links and cores were nearly idle.
+2. Log the rule's inputs while a leader is late and stays, and find why that one stayed.
+3. Trace [the collapse of one cell](where-the-time-goes.md#through-the-outages) on the taped load.
+
+The two runs took 84 core-hours.
