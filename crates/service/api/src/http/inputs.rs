@@ -10,6 +10,7 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 
 use super::body::{Binary, JsonBody, JsonText};
 use super::generations::Named;
+use super::pacing::PacedTenant;
 use super::{Api, auth::Tenant, error::Answer, seen::Moment, uploads::Batch};
 use crate::intake::Incoming;
 
@@ -78,7 +79,7 @@ async fn get_calculator_file(
     responses((status = OK, body = JobStatus, description = "Acknowledged")))]
 async fn submit_inputs(
     State(api): State<Api>,
-    Tenant(tenant): Tenant,
+    PacedTenant(tenant): PacedTenant,
     Path(batch): Path<u64>,
     Query(Batch { circuit, deadline_s }): Query<Batch>,
     Named(generation): Named,
@@ -112,7 +113,7 @@ struct StatedInputs {
     responses((status = OK, body = JobStatus, description = "Acknowledged")))]
 async fn submit_stated_inputs(
     State(api): State<Api>,
-    Tenant(tenant): Tenant,
+    PacedTenant(tenant): PacedTenant,
     Path(batch): Path<u64>,
     Query(Batch { circuit, deadline_s }): Query<Batch>,
     Named(generation): Named,

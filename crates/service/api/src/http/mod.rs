@@ -22,6 +22,7 @@ mod listener;
 mod marks;
 mod metrics;
 mod openapi;
+mod pacing;
 mod parameters;
 mod poll;
 mod pools;

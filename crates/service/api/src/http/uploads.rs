@@ -15,6 +15,7 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 use super::auth::{Bearer, Tenant};
 use super::body::{Binary, JsonBody};
 use super::generations::Named;
+use super::pacing::PacedTenant;
 use super::{Api, error::Answer};
 use crate::intake::Incoming;
 
@@ -51,7 +52,7 @@ pub(super) struct Batch {
     responses((status = OK, body = JobStatus, description = "Acknowledged")))]
 async fn submit_witness(
     State(api): State<Api>,
-    Tenant(tenant): Tenant,
+    PacedTenant(tenant): PacedTenant,
     Path(batch): Path<u64>,
     Query(Batch { circuit, deadline_s }): Query<Batch>,
     Named(generation): Named,
