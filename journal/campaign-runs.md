@@ -273,4 +273,4 @@ These are the results with the one checker, on a machine with a load of 50 to 25
 | only writes are unfenced | **missed** | **missed** |
 
 The last two bugs are in the client of etcd, which the simulator does not run, and the campaign sees a late write only if it happens to do harm.
-So for those the script also runs `crates/testing/lab/tests/stores/fencing.rs`, which catches both.
+So for those the script also runs `crates/service/lab/tests/stores/fencing.rs`, which catches both.

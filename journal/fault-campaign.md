@@ -64,6 +64,6 @@ never came back for its own failure, and stopped without a verdict. That is now 
 Quorum, and the outage half of Challenges, need the faults' exact times, so they are checked only if those are in the record, as `run` puts them.
 Promised elsewhere and **not checked here**: that no work is repeated after a crash
 (`crates/service/cli/tests/crash_points.rs`), the full queue, the stream of events and tenants' isolation (`crates/service/cli/tests/api`),
-old disks and backups (`crates/testing/lab/tests/stores`), [records with no sound copy](../docs/fault-campaign.md#damage-one-case-at-a-time), quotas, turns in the queue and the time left to a job
+old disks and backups (`crates/service/lab/tests/stores`), [records with no sound copy](../docs/fault-campaign.md#damage-one-case-at-a-time), quotas, turns in the queue and the time left to a job
 under a new leader (`crates/service/coordinator/tests/core`), and every figure about speed. No cut in `run` lasts the eight
 seconds after which a leader gives way to a standby: `crates/service/cli/tests/api/cut_off.rs` tests that, as did [the records on separate machines](campaign-runs.md#longer-faults-on-separate-machines).

@@ -4,7 +4,7 @@
 a value is a fault of the protocol. Each decoder had its own hand-written loop of mutations, or none, and the fuzz
 targets need a nightly compiler and ran only by hand. Their seeds had stopped compiling, and nobody had noticed.
 
-**What was built.** `crates/testing/laws` states three laws once: round trip, no panic on damaged bytes, and one encoding.
+**What was built.** `crates/base/laws` states three laws once: round trip, no panic on damaged bytes, and one encoding.
 A codec's test gives its two functions and its values, in a few lines. Each run draws new cases, so a failure is a
 new fault, and it prints the smallest case. Fixed seeds would try the same 256 values for ever.
 

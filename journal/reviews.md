@@ -13,7 +13,7 @@ takes arkworks, secp256k1, BLAKE3 and Keccak on trust.
 | # | finding | weight | what became of it |
 |---|---|---|---|
 | 1 | **A false helper passed all three cheap checks.** A chunk's sum of `h` is not in the transcript, so a liar who foresees `α` and `z` can fit the sum to it. Blame then replayed only the first round: it convicted that signer alone, and kept the false commitment, which spoils the next attempt too. | medium | Fixed: such a chunk is replayed from the start. The attack is `crates/core/accountable/tests/run/false_helper.rs`. |
-| 2 | **A gate that reads an unused cell constrains nothing.** The honest prover puts zero there, so such a circuit passes its author's tests, yet the verifier accepts a proof of `5 = 0`. `Builder` made such gates without complaint. The conversion and the generators do not make them. | medium | `Builder` refuses them; the forgery is in `crates/testing/conformance/tests/rust.rs`. `keygen` and registration now refuse them too. |
+| 2 | **A gate that reads an unused cell constrains nothing.** The honest prover puts zero there, so such a circuit passes its author's tests, yet the verifier accepts a proof of `5 = 0`. `Builder` made such gates without complaint. The conversion and the generators do not make them. | medium | `Builder` refuses them; the forgery is in `crates/snark/conformance/tests/rust.rs`. `keygen` and registration now refuse them too. |
 | 3 | The first participant of a ceremony could hand back one of another size, and `verify PREVIOUS NEW` accepted it. | low | Fixed, with a test. |
 | 4 | `Rollup.sol` said that it is safe to let anyone post. The generated `rollup` circuit has no signatures, so with it anyone who knows the state can move any balance. | low | The contract and [circuits.md](../docs/circuits.md) now warn of it. |
 | 5 | Lies are looked for only when a whole proof fails. If a job ends otherwise (cancelled, past its deadline, or with a slice that no chunk could prove), garbage in it is not convicted and is listed in its receipt. | low | Such runs are now [sampled](../docs/market.md#work-that-no-proof-vouches-for) before their receipt, and lines that were not are marked `unchecked`. |
@@ -49,7 +49,7 @@ the Rust nor the paper. **The verdict: sound, given the rules below.** The argum
 | 6 | `ζ = 0` must be rejected. Other exceptional challenges do no harm if `A` is computed as a product. | Both done, and tested with forced challenges. |
 | 7 | Only the first `2^s` coefficients of the fold are bound, so proofs are not unique. The error bound depends on the public file's size. | Stated in protocol.md. |
 
-The attacks are in `crates/testing/conformance/src/opening/powers.rs`, and the damaged files in `crates/service/cli/tests/ptau.rs`.
+The attacks are in `crates/snark/conformance/src/opening/powers.rs`, and the damaged files in `crates/service/cli/tests/ptau.rs`.
 
 ### The simulator's calm spell
 
@@ -96,7 +96,7 @@ Figures are from one run over loopback, before and after; findings without figur
 | 14 | worker | A worker that joins again claiming a job's chunks is preferred for them, so one worker can see a whole witness. | medium | Fixed: only a new leader heeds a claim, and for twice a share at most. Witnesses are still [not secret](../SECURITY.md#what-is-not-defended) from workers. |
 
 The tests are in `crates/service/cli/tests/api/exhaustion.rs`, `crates/service/coordinator/tests/core/hostile.rs` (all four fail without their fixes),
-`crates/testing/lab/tests/gateway/hostile.rs`, `crates/testing/lab/tests/stores/blobs.rs`, and beside the leader and the credentials.
+`crates/service/lab/tests/gateway/hostile.rs`, `crates/service/lab/tests/stores/blobs.rs`, and beside the leader and the credentials.
 Three defences had no test, and held when they got one: a ticket's expiry, the time that a stranger is given, and the relay's budget.
 
 Tried without success: reaching another tenant's records (each route was read), copying a blob through a granted URL, markup in the dashboard (it

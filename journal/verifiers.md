@@ -5,7 +5,7 @@ inputs and broken wiring ([proof-system.md](proof-system.md)). We have a verifie
 
 ## One suite
 
-`crates/testing/conformance` makes the cases, and both verifiers get the same bytes: over 160 changes to fields of proofs and inputs,
+`crates/snark/conformance` makes the cases, and both verifiers get the same bytes: over 160 changes to fields of proofs and inputs,
 over 50 changes to keys, over 190 malformed encodings and 25 forgeries.
 
 Changing a field is a weak test. Almost any change moves the challenges, so the sum-check fails at once and the later

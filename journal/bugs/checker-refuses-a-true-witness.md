@@ -8,4 +8,4 @@
 
 **Fix.** It evaluates the gates on lines, and uses only one that is linear in the unknown and depends on no other.
 
-**Test.** `crates/frontends/circuit/tests/defined.rs`.
+**Test.** `crates/snark/circuit/tests/defined.rs`.

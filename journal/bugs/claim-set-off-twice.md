@@ -11,4 +11,4 @@ A later claim therefore never equals an earlier one, and both commands keep clai
 
 Files of earlier versions have no `paid_before`. Their claims are compared by all their other fields. A second real claim differs from the first in `missing` or `receipt`, unless a payslip with the same number credits exactly twice as much.
 
-**Tests.** `a_paid_claim_that_is_given_twice_is_set_off_once` in `crates/service/protocol/src/tally.rs`, and the end of `a_claim_that_was_paid_is_not_paid_again_by_a_later_receipt_or_claim` in `operator/earnings.rs`.
+**Tests.** `a_paid_claim_that_is_given_twice_is_set_off_once` in `crates/core/protocol/src/tally.rs`, and the end of `a_claim_that_was_paid_is_not_paid_again_by_a_later_receipt_or_claim` in `operator/earnings.rs`.

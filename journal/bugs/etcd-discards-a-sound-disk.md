@@ -28,6 +28,6 @@ replacement: a committed write was lost. A peer now counts as of an earlier clus
 
 We did not let a survivor found the cluster again: it cannot know that its own disk is not the old one.
 
-**Test.** `a_disk_may_be_lost_while_sound_members_come_back`, `a_disk_of_an_earlier_cluster_does_not_win_after_a_power_cut`, `a_damaged_disk_is_replaced_even_after_a_power_cut` and `a_follower_with_an_old_disk_catches_up_beside_a_running_leader` in `crates/testing/lab/tests/stores/operations.rs`.
+**Test.** `a_disk_may_be_lost_while_sound_members_come_back`, `a_disk_of_an_earlier_cluster_does_not_win_after_a_power_cut`, `a_damaged_disk_is_replaced_even_after_a_power_cut` and `a_follower_with_an_old_disk_catches_up_beside_a_running_leader` in `crates/service/lab/tests/stores/operations.rs`.
 
 **Cost.** Each return of a member moves etcd's leadership once, which can delay a commit by 250 ms. `start` no longer renews a disk whose damage etcd never notices: that takes `rejoin`.

@@ -21,7 +21,7 @@ the member's records differed from the cluster's: in the test it never gave a so
 
 Like the names, the times need clocks that have not gone back past the earlier founding.
 
-**Test.** `crates/testing/lab/tests/stores/upgraded.rs`, and there `a_stray_disk_does_not_vote_at_the_first_start_after_the_upgrade` and the next.
+**Test.** `crates/service/lab/tests/stores/upgraded.rs`, and there `a_stray_disk_does_not_vote_at_the_first_start_after_the_upgrade` and the next.
 
 **Cost.** Members' names in `etcdctl member list` change at the upgrade, and one member fetches the records from the others again.
 

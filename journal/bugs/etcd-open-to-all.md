@@ -8,6 +8,6 @@
 
 **Fix.** It listens on its own address alone, and beyond loopback refuses to start without TLS unless `SHARDPROOF_ETCD_PLAIN=1`. The systemd files name certificates. The Helm chart, which runs no etcd, passes them on for `https://` addresses. Compose uses the embedded stores.
 
-**Test.** `etcd_listens_only_where_it_is_told_and_beyond_loopback_only_with_tls` in `crates/testing/lab/tests/stores/security.rs`.
+**Test.** `etcd_listens_only_where_it_is_told_and_beyond_loopback_only_with_tls` in `crates/service/lab/tests/stores/security.rs`.
 
 **Cost.** A cluster that runs without TLS must set the variable before it is upgraded.

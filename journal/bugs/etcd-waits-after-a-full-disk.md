@@ -8,4 +8,4 @@
 
 **Fix.** Every step of both waits is inside its loop. Garage's catching up starts again from the top, and then goes over all blocks, since the dead server's queue is lost. Its founding can be repeated too.
 
-**Test.** `a_waiting_member_shows_its_position_again` and `a_node_that_dies_while_it_catches_up_starts_again` in `crates/testing/lab/tests/stores/operations.rs`.
+**Test.** `a_waiting_member_shows_its_position_again` and `a_node_that_dies_while_it_catches_up_starts_again` in `crates/service/lab/tests/stores/operations.rs`.

@@ -8,4 +8,4 @@
 
 **Fix.** `deploy/garage.patch` drops that entry, as a crash would.
 
-**Test.** `a_node_that_is_told_to_stop_during_a_put_does_not_abort` in `crates/testing/lab/tests/stores/operations.rs`.
+**Test.** `a_node_that_is_told_to_stop_during_a_put_does_not_abort` in `crates/service/lab/tests/stores/operations.rs`.

@@ -9,4 +9,4 @@ A saved folder that was put on a disk where `start` had been waiting was deleted
 
 **Fix.** The mark goes as soon as the folder is emptied. A folder that has served is never emptied: it is synced, and loses the mark. That saves the nodes that an earlier version has left in this state, if they are next started with this script.
 
-**Test.** `a_start_before_the_founding_costs_neither_syncs_nor_blobs` in `crates/testing/lab/tests/stores/operations.rs`.
+**Test.** `a_start_before_the_founding_costs_neither_syncs_nor_blobs` in `crates/service/lab/tests/stores/operations.rs`.

@@ -11,6 +11,6 @@
 **Fix.** The patch gives Garage a pass of its own at each start, which queues only the blocks that a row needs and the disk lacks. It writes nothing for the others, and deletes nothing.
 The script waits for that pass, and for the orders that the node had queued before it stopped. The server that then serves makes the pass too, in the background, since the one that caught up is killed.
 
-**Test.** `a_node_fetches_a_block_whose_row_it_has_already` in `crates/testing/lab/tests/stores/operations.rs`.
+**Test.** `a_node_fetches_a_block_whose_row_it_has_already` in `crates/service/lab/tests/stores/operations.rs`.
 
 **Cost.** One `stat` for each block, twice at each start.

@@ -8,6 +8,6 @@
 
 **Fix.** For as long as the node runs, the script asks it every two seconds to connect to both peers.
 
-**Test.** `the_others_keep_dialling_a_node_that_they_have_lost` in `crates/testing/lab/tests/stores/operations.rs`.
+**Test.** `the_others_keep_dialling_a_node_that_they_have_lost` in `crates/service/lab/tests/stores/operations.rs`.
 
 **Cost.** One short process a second on each node.

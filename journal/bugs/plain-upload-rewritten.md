@@ -29,14 +29,14 @@ An independent review of that fix found that Python then noted each file's times
 **How it showed.** The Rust client sliced from its mapping, and compared the file only afterwards. So a block that was changed and changed back meanwhile went unseen, and the job failed on a true witness.
 
 **Fix.** The slicer now gets only values that were compared. Before it starts, the client reads each megabyte again, compares it with its hash, and keeps a fingerprint of each 128 bytes of it. To read a value, the slicer
-copies that block from the mapping, compares the copy with its fingerprint, and uses the copy (`crates/frontends/circuit/src/pinned.rs`). One that differs ends the call with an error and no job. This replaces the comparison afterwards.
+copies that block from the mapping, compares the copy with its fingerprint, and uses the copy (`crates/snark/circuit/src/pinned.rs`). One that differs ends the call with an error and no job. This replaces the comparison afterwards.
 The public inputs come from the compared megabytes, and no longer from a mapping.
 
 A private copy of the file would take its whole length in memory or on disk, for each of a batch's witnesses. Hashing a megabyte at each read would hash the whole file for each chunk of a circuit that reads all over it.
 
 A fingerprint has 32 bits, so a changed block passes once in 2^32. The writer is the tenant's own program, and no adversary.
 
-**Test.** `so_is_one_that_is_changed_under_the_slicer_and_changed_back` in `following.rs`, and `a_pinned_witness_gives_each_value_as_it_was_or_not_at_all` in `crates/frontends/circuit/tests/files.rs`.
+**Test.** `so_is_one_that_is_changed_under_the_slicer_and_changed_back` in `following.rs`, and `a_pinned_witness_gives_each_value_as_it_was_or_not_at_all` in `crates/snark/circuit/tests/files.rs`.
 
 **Cost.** A client that slices holds a 32nd of its witnesses' length in memory, and writes nothing to disk. It reads the files as often as before, but its first slice now waits for the pass that its submission used to wait for.
 Each block that a chunk reads is hashed once more.

@@ -1,6 +1,6 @@
 """Circuit files that no frontend would write, though each is within the documented limits.
 
-The format is that of crates/frontends/circuit/src/{block_file,row_block,circuit}.rs. Each circuit has one public input,
+The format is that of crates/snark/circuit/src/{block_file,row_block,circuit}.rs. Each circuit has one public input,
 which is its whole witness.
 """
 

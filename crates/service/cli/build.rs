@@ -3,7 +3,8 @@
 use std::path::Path;
 use std::{fs, io};
 
-const LEFT_OUT: [&str; 5] = ["testing", "shardproof-lab", "tests", "benches", "examples"];
+const LEFT_OUT: [&str; 7] =
+    ["lab", "laws", "conformance", "shardproof-lab", "tests", "benches", "examples"];
 
 fn main() -> io::Result<()> {
     let mut hasher = blake3::Hasher::new();

@@ -9,7 +9,8 @@ use shardproof_accountable::{
     Address, Assignment, Commits, Evidence, Id, Identity, JobName, Output, Record, Reply, Request,
     Run, Want, Workbench,
 };
-use shardproof_circuit::{Digest, generate::Kind};
+use shardproof_circuit::generate::Kind;
+use shardproof_digest::Digest;
 use shardproof_prover::{Grouping, Plan, fixture::Fixture};
 use shardproof_verifier::VerifiedProof;
 

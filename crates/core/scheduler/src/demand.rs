@@ -3,7 +3,7 @@
 use alloc::{collections::BTreeSet, sync::Arc, vec::Vec};
 
 use shardproof_accountable::{Address, JobName, Question};
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
 
 use crate::{MILLISECOND, Time};
 

@@ -6,7 +6,7 @@ use alloc::vec::Vec;
 
 use foldhash::fast::FixedState;
 use shardproof_accountable::Address;
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
 
 use crate::{Key, Scheduler, fleet::Fleet, table::Table, tuning::HOLDERS, worker::short};
 

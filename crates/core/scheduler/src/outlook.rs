@@ -4,7 +4,7 @@ use alloc::{string::String, vec::Vec};
 use core::cmp::Reverse;
 
 use shardproof_accountable::{Address, Id};
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
 
 use crate::{Scheduler, Service, Time, runs::Run, worker::short};
 

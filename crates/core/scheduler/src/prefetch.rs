@@ -15,7 +15,7 @@ use alloc::{
 
 use rand::RngExt;
 use shardproof_accountable::Address;
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
 
 use crate::{
     Command, Keys, Scheduler, Time,

@@ -19,7 +19,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha12Rng;
 use shardproof_accountable::{Commits, Durable};
 use shardproof_capacity::Sizing;
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
 use shardproof_protocol::api::{Drain, Drained};
 use shardproof_protocol::{
     Address, Commission, Hello, Id, Order, Reply, Report,

@@ -7,7 +7,7 @@
 //! a page of live ones. So what is collected sorts first, where no other listing meets it.
 
 use serde::{Deserialize, Serialize};
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
 use shardproof_protocol::{Id, Source};
 use shardproof_prover::{Input, InputKind};
 use shardproof_writes::part_key;
@@ -43,7 +43,7 @@ pub struct SliceRef {
 /// Format 6 has a byte before the pack's digest, from when a slice could have a blob of its own.
 mod tagged {
     use serde::{Deserialize, Deserializer, Serializer};
-    use shardproof_circuit::Digest;
+    use shardproof_digest::Digest;
 
     pub fn serialize<S: Serializer>(pack: &Digest, to: S) -> Result<S::Ok, S::Error> {
         to.serialize_some(pack)

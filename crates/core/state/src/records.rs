@@ -14,7 +14,7 @@ mod verdicts;
 
 use anyhow::bail;
 use serde::{Serialize, de::DeserializeOwned};
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
 use shardproof_writes::Write;
 
 pub use self::{
@@ -58,7 +58,7 @@ pub fn put(key: String, value: &impl Serialize) -> Write {
 pub mod key {
     use std::ops::RangeInclusive;
 
-    use shardproof_circuit::Digest;
+    use shardproof_digest::Digest;
     use shardproof_protocol::api::{Deleted, owner_of};
     use shardproof_protocol::{Address, Id};
 

@@ -1,7 +1,7 @@
 //! Why work outside the core did not succeed, told apart by what becomes of its job.
 
 use shardproof_accountable::Mistrial;
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
 use shardproof_writes::StoreFailure;
 
 use crate::{

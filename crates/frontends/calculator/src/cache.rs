@@ -6,7 +6,7 @@ use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::Path;
 
 use rustix::fs::{Mode, OFlags, openat};
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
 use tempfile::NamedTempFile;
 use wasmtime::{Module, Result, format_err};
 

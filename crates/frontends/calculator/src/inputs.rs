@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use serde_json::value::RawValue;
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
 
 use crate::Error;
 

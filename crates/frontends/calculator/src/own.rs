@@ -5,7 +5,8 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::Arc;
 
-use shardproof_circuit::{Digest, Witness};
+use shardproof_circuit::Witness;
+use shardproof_digest::Digest;
 
 use crate::batch::{ENDLESS, side_by_side};
 use crate::native::Native;

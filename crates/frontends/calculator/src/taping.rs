@@ -12,7 +12,8 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use shardproof_circuit::{Digest, Witness};
+use shardproof_circuit::Witness;
+use shardproof_digest::Digest;
 use shardproof_kernels::{Kernel, MAX_LANES};
 
 use crate::batch::thread_time;

@@ -15,7 +15,8 @@ use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use shardproof_capacity::{Bounds, Order, Scaler};
 use shardproof_client::{Client, Error};
 use shardproof_protocol::api::{Capacity, Confidence, Drain, ErrorCode};
-use shardproof_protocol::{Address, Identity, KeyFile};
+use shardproof_protocol::{Address, Identity};
+use shardproof_system::KeyFile;
 use shardproof_worker::IDENTITY_FILE;
 use tokio::time::{Instant, MissedTickBehavior, interval, timeout};
 

@@ -14,12 +14,12 @@ use serde::Deserialize;
 use serde::de::{DeserializeOwned, Error as _};
 use serde_json::Value;
 use shardproof_calculator::Calculator;
-use shardproof_local::files;
 use shardproof_protocol::{
     Settled, SignedNote,
     api::{NumberedReceipt, VerdictSummary},
 };
 use shardproof_store::without_value;
+use shardproof_system::files;
 use shardproof_verifier::{Fr, Proof, VerifyingKey, parse_public};
 use tempfile::{NamedTempFile, TempPath};
 

@@ -46,7 +46,7 @@ impl Rule {
 
 #[cfg(test)]
 mod tests {
-    use shardproof_circuit::Digest;
+    use shardproof_digest::Digest;
 
     use super::*;
 

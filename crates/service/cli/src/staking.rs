@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use anyhow::Result;
 use shardproof_market::Contract;
-use shardproof_protocol::{Identity, KeyFile};
+use shardproof_protocol::Identity;
 use shardproof_relay::{Address, Url};
+use shardproof_system::KeyFile;
 use shardproof_worker::IDENTITY_FILE;
 
 use crate::account::wei;

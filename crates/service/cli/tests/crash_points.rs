@@ -21,8 +21,9 @@ use shardproof_lab::rogue::{Event, Record};
 use shardproof_lab::scratch::Scratch;
 use shardproof_lab::tenant::{Proved, Tenant};
 use shardproof_protocol::api::{Credit, ErrorCode, Receipt, WorkerReceipt};
-use shardproof_protocol::{Identity, KeyFile, Tally};
+use shardproof_protocol::{Identity, Tally};
 use shardproof_prover::Scheme;
+use shardproof_system::KeyFile;
 use tokio::runtime::Builder;
 use tokio::time::timeout;
 

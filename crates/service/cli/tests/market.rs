@@ -4,9 +4,10 @@ mod common;
 
 use common::Folder;
 use shardproof_circuit::generate::Kind;
-use shardproof_protocol::{Admission, Binding, Identity, KeyFile, Login, Reply};
+use shardproof_protocol::{Admission, Binding, Identity, Login, Reply};
 use shardproof_prover::Query;
 use shardproof_prover::fixture::Fixture;
+use shardproof_system::KeyFile;
 use shardproof_worker::fixture::{Store, request};
 
 #[test]

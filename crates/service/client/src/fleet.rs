@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use reqwest::Method;
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
 use shardproof_protocol::api::{
     Capacity, CellStatus, Drain, Drained, ErrorCode, Overview, Revocation, WorkerStatus,
 };

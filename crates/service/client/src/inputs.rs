@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use reqwest::Method;
 use shardproof_calculator::{Error as Uncalculated, Input, Interest, OwnCalculator};
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
 use shardproof_protocol::api::{CalculatorInfo, ErrorCode, Flaw};
 use shardproof_prover::CutKey;
 use shardproof_slicing::blocking;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 
-use shardproof_protocol::LatestMark;
+use shardproof_system::LatestMark;
 
 pub(crate) struct Marks {
     /// For calls that name no cell. The others' files lie beside it.

@@ -2,7 +2,7 @@
 
 use futures::{StreamExt, stream};
 use reqwest::{Body, Method, RequestBuilder, header::CONTENT_LENGTH};
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
 use shardproof_protocol::Id;
 use shardproof_protocol::api::{ErrorCode, JobStatus, Submission, UploadStatus};
 use shardproof_slicing::blocking;

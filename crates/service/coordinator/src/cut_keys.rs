@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
 use shardproof_prover::CutKey;
 
 use crate::Workshop;

@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use anyhow::Context;
 use bytes::Bytes;
 use futures::future::{Either, select, try_join_all};
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
 use shardproof_protocol::{Bundle, Evidence};
 use shardproof_store::{Blobs, Error, copy_key};
 

@@ -72,7 +72,8 @@ async fn prefetch_cut(key_blobs: &Blobs, mark: &str, room: &mut u64) -> anyhow::
 
 #[cfg(test)]
 mod tests {
-    use shardproof_circuit::{Digest, generate::Kind};
+    use shardproof_circuit::generate::Kind;
+    use shardproof_digest::Digest;
     use shardproof_prover::fixture::Fixture;
 
     use super::*;

@@ -1,7 +1,8 @@
 //! Which R1CS constraint each gate came from, kept so that a failure can name it.
 
 use bytes::Bytes;
-use shardproof_circuit::{Circuit, Digest, Error, KeptConstraints, Relation};
+use shardproof_circuit::{Circuit, Error, KeptConstraints, Relation};
+use shardproof_digest::Digest;
 use shardproof_prover::CutKey;
 use shardproof_store::Blobs;
 

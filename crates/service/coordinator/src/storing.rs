@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use serde::{Serialize, de::DeserializeOwned};
 use shardproof_accountable::{self as accountable, Body, Entry, Head, Record};
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
 use shardproof_protocol::Id;
 use shardproof_prover::CutKey;
 use shardproof_store::{Blobs, Error};

@@ -33,7 +33,8 @@ pub async fn contain_async<T>(work: impl Future<Output = anyhow::Result<T>>) -> 
 mod tests {
     use std::{sync::Arc, time::Duration};
 
-    use shardproof_circuit::{Digest, generate::Kind};
+    use shardproof_circuit::generate::Kind;
+    use shardproof_digest::Digest;
     use shardproof_protocol::{Id, Identity};
     use shardproof_prover::{Outline, Scheme, fixture::Fixture};
     use shardproof_scheduler::Workload;

@@ -13,8 +13,8 @@ use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
 use crate::Workshop;
-use crate::backup::contents::given_up;
 use crate::core::Core;
+use crate::losses::given_up;
 use crate::records::{Verdicts, key, verdict_page_blob};
 
 /// For all pages together, before the term begins without the rest.

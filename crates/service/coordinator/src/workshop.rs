@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
 use shardproof_protocol::{Id, Identity};
 use shardproof_store::{Archive, Blobs, Error, Service};
 use tokio::sync::{OwnedSemaphorePermit, RwLock, watch};

@@ -2,7 +2,6 @@
 
 pub mod binaries;
 pub mod cluster;
-pub mod files;
 pub mod one_machine;
 pub mod process;
 pub mod ready;

@@ -15,8 +15,8 @@ use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep};
 
 use crate::cluster::Link;
-use crate::files::{self, SECRET};
 use crate::process::{Launch, Process, await_release, free_port};
+use shardproof_system::files::{self, SECRET};
 
 const ETCD_MEMBER: &str = include_str!("../../../../deploy/etcd-member");
 const GARAGE_NODE: &str = include_str!("../../../../deploy/garage-node");

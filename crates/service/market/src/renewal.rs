@@ -5,8 +5,8 @@ use std::sync::mpsc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use shardproof_local::files::{self, PUBLIC};
 use shardproof_protocol::{Address, Ticket};
+use shardproof_system::files::{self, PUBLIC};
 
 use crate::{Counter, duty, unix_seconds};
 

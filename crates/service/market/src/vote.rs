@@ -4,7 +4,7 @@
 use alloy_primitives::U256;
 use serde::{Deserialize, Serialize};
 use shardproof_accountable::Domain;
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
 use shardproof_protocol::{Address, Identity, Signature};
 
 use crate::Terms;

@@ -11,8 +11,8 @@ use alloy_rpc_types_eth::{BlockId, TransactionRequest};
 use alloy_sol_types::SolCall;
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
-use shardproof_local::files::{self, PUBLIC};
 use shardproof_relay::{Address as Account, Fees, Signer};
+use shardproof_system::files::{self, PUBLIC};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
 

@@ -2,8 +2,8 @@
 //!
 //! The number holds while the span before it stays the same.
 
-use shardproof_circuit::Digest;
 use shardproof_client::Client;
+use shardproof_digest::Digest;
 use shardproof_protocol::api::{ErrorCode, JobState};
 
 /// The span before the first that is read.

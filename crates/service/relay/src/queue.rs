@@ -7,7 +7,7 @@ use std::collections::{BTreeSet, VecDeque};
 
 use alloy_primitives::{B256, Bytes, Keccak256, U256, keccak256};
 use serde::Serialize;
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
 use shardproof_protocol::api::PublishedProof;
 use shardproof_verifier::{ContractForm, MAX_TRANSACTION_GAS, Proof, VerifyingKey};
 

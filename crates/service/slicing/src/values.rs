@@ -1,6 +1,7 @@
 //! What a witness's values say without its circuit's gates.
 
-use shardproof_circuit::{Digest, Error, Witness};
+use shardproof_circuit::{Error, Witness};
+use shardproof_digest::Digest;
 use shardproof_protocol::api::Flaw;
 use shardproof_prover::{CutKey, SliceError};
 use shardproof_verifier::Fr;

@@ -8,7 +8,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use shardproof_calculator::{Bounds, Caged, Input, Wanted};
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
 use shardproof_protocol::{Commission, Identity, Lot, Reply, WrongInput};
 use shardproof_prover::Examiner;
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
 use shardproof_protocol::{Id, Identity, JobName, Judge, Order, Reply, Report, Request, Source};
 use shardproof_prover::Query;
 use shardproof_prover::fixture::Fixture;

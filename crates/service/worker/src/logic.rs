@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
 use shardproof_protocol::{Hello, Id, Order, Recall, Report, Source};
 use shardproof_prover::Input;
 

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
 use shardproof_kernels::unless_stopped;
 use shardproof_protocol::{Accepted, Id, Identity, Reply, Request, Workbench, WrongInput};
 use shardproof_prover::Answer;

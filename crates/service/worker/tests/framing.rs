@@ -4,15 +4,16 @@ use std::sync::LazyLock;
 
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
-use shardproof_circuit::Digest;
 use shardproof_circuit::generate::Kind;
+use shardproof_digest::Digest;
 use shardproof_protocol::wire::pb;
 use shardproof_protocol::{
-    Acquittal, Dropped, Evidence, Identity, KeyFile, Mistrial, Order, Reply, Report, Request, Said,
+    Acquittal, Dropped, Evidence, Identity, Mistrial, Order, Reply, Report, Request, Said,
 };
 use shardproof_prover::fixture::drawn::{Drawn, Rows};
 use shardproof_prover::fixture::{Fixture, inputs};
 use shardproof_prover::{Answer, Place, Query, Refusal, Schedule, Scheme, replay};
+use shardproof_system::KeyFile;
 use shardproof_verifier::{Fr, Wiring};
 use shardproof_worker::Core;
 use shardproof_worker::fixture::{Harness, ROOMY, Store, core, digests, request};

@@ -3,7 +3,8 @@
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
-use shardproof_circuit::{BlockFile, BlockWriter, Digest, Format};
+use shardproof_circuit::{BlockFile, BlockWriter, Format};
+use shardproof_digest::Digest;
 use shardproof_prover::PstSetup;
 use shardproof_verifier::MAX_LOG_ROWS;
 

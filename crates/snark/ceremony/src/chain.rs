@@ -10,7 +10,7 @@ use ark_ec::{AffineRepr, CurveGroup};
 use ark_ff::PrimeField;
 use rand::Rng;
 use serde::{Deserialize, Serialize};
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
 use shardproof_verifier::encoding::{DecodeError, Reader, write_g2, write_scalar};
 use shardproof_verifier::{Fr, G2Affine};
 

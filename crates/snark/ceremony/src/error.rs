@@ -1,6 +1,6 @@
 //! Why a ceremony cannot go on, and whose doing that is.
 
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
 
 /// Why a step of a ceremony failed.
 #[derive(Debug, thiserror::Error)]

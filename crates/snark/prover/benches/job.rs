@@ -6,7 +6,8 @@
 use std::{collections::BTreeMap, error::Error, time::Duration};
 
 use rustix::time::{ClockId, clock_gettime};
-use shardproof_circuit::{Circuit, Digest, Witness};
+use shardproof_circuit::{Circuit, Witness};
+use shardproof_digest::Digest;
 use shardproof_prover::{Progress, fixture::Fixture};
 
 const RUNS: usize = 5;

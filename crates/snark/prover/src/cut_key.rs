@@ -1,6 +1,7 @@
 //! What a coordinator keeps of a circuit: a kilobyte for each chunk.
 
-use shardproof_circuit::{Digest, KeptConstraints};
+use shardproof_circuit::KeptConstraints;
+use shardproof_digest::Digest;
 use shardproof_verifier::encoding::{Reader, write_g1};
 use shardproof_verifier::{
     DecodeError, G1Affine, Layout, MAX_STACKED_WITNESSES, Relation, Stacking, VerifyingKey,

@@ -2,7 +2,7 @@
 
 use std::ops::{Deref, RangeInclusive};
 
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
 use shardproof_relation::limits::MAX_WITNESSES;
 use shardproof_verifier::encoding::Reader;
 use shardproof_verifier::{DecodeError, MAX_LOG_LANES};

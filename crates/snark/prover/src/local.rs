@@ -6,7 +6,8 @@ use std::path::Path;
 use std::sync::Arc;
 
 use rayon::prelude::*;
-use shardproof_circuit::{Circuit, Digest, Error, Failure, Result, Witness};
+use shardproof_circuit::{Circuit, Error, Failure, Result, Witness};
+use shardproof_digest::Digest;
 use shardproof_verifier::{Fr, Layout, Stacking, VerifiedProof, VerifyingKey, verify};
 
 use crate::cutter::{cut, log_rows};

@@ -1,4 +1,4 @@
-//! Keys and public inputs have one spelling. Proofs are tried in `crates/testing/conformance`.
+//! Keys and public inputs have one spelling. Proofs are tried in `crates/snark/conformance`.
 
 use ark_bn254::Fq2;
 use ark_ec::AffineRepr;

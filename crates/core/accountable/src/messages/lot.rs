@@ -6,7 +6,7 @@
 use alloc::vec::Vec;
 
 use bytes::Bytes;
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
 use shardproof_prover::Examiner;
 use shardproof_verifier::encoding::{Reader, write_scalar};
 use shardproof_verifier::{DecodeError, Fr};

@@ -11,7 +11,7 @@ macro_rules! name {
         #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
         pub struct $name(pub [u8; $bytes]);
 
-        shardproof_circuit::ordered_by_bytes!($name);
+        shardproof_digest::ordered_by_bytes!($name);
 
         impl fmt::Display for $name {
             fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {

@@ -4,7 +4,7 @@ use alloc::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
 
 use crate::Domain;
 use crate::{Address, Identity, Signature, Testimony};

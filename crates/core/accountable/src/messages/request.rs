@@ -2,7 +2,7 @@
 
 use alloc::{borrow::ToOwned, string::String, vec::Vec};
 use serde::{Deserialize, Serialize};
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
 use shardproof_prover::{Input, Inputs, Place, Query, Scheme, Stack};
 use shardproof_verifier::DecodeError;
 use shardproof_verifier::encoding::Reader;

@@ -6,7 +6,7 @@
 use alloc::{sync::Arc, vec::Vec};
 
 use bytes::Bytes;
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
 use shardproof_prover::{Answer, Combiner};
 
 use super::{

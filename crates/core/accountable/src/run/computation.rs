@@ -7,7 +7,7 @@ use core::time::Duration;
 
 use bytes::Bytes;
 use rayon::prelude::*;
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
 use shardproof_prover::{
     Answer, Combiner, Diagnosis, Footprint, History, InputKind, Progress, Refusal, Test, diagnose,
     misfits, sums_fit,

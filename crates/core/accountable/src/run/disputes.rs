@@ -9,7 +9,7 @@ use alloc::{
     vec::Vec,
 };
 
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
 use shardproof_prover::Query;
 
 use super::{Assignment, Computation, Journal, journal::recorded};

@@ -16,7 +16,7 @@ use alloc::{
 use core::time::Duration;
 
 use bytes::Bytes;
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
 use shardproof_prover::{Answer, Array, CutKey, check_chunks, misfits};
 
 use super::{

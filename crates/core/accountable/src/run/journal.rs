@@ -12,7 +12,7 @@ use alloc::{
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
 use shardproof_prover::Query;
 
 use crate::{Address, Reply, Testimony};

@@ -6,7 +6,7 @@ use alloc::vec::Vec;
 use core::fmt;
 
 use bytes::Bytes;
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
 use shardproof_prover::{Answer, Input, Inputs, Place, Scheme};
 
 use crate::{

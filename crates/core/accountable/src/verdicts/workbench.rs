@@ -5,7 +5,7 @@ use alloc::sync::Arc;
 use alloc::vec::Vec;
 
 use bytes::Bytes;
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
 use shardproof_prover::{Answer, Basis, Chunk, InputKind, Refusal, Shard};
 
 use crate::Request;

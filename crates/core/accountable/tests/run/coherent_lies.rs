@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use ark_ec::CurveGroup;
 use shardproof_accountable::Part;
-use shardproof_circuit::{Digest, generate::Kind};
+use shardproof_circuit::generate::Kind;
+use shardproof_digest::Digest;
 use shardproof_prover::{Answer, Query, Schedule, Stage, fixture::Fixture};
 use shardproof_verifier::{Fr, column_weights, verify};
 

@@ -1,7 +1,7 @@
 //! Replies that are replayed at once, and what a run asks while a witness arrives.
 
 use shardproof_accountable::{Failure, Journal, Output, Part, Rivals, Run, Want};
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
 use shardproof_prover::Refusal;
 
 use crate::bench::{Bench, CHUNKS, HONEST, Says, address, answer, sign};

@@ -4,7 +4,8 @@
 use std::collections::BTreeSet;
 
 use shardproof_accountable::Body;
-use shardproof_circuit::{Digest, generate::Kind};
+use shardproof_circuit::generate::Kind;
+use shardproof_digest::Digest;
 use shardproof_prover::fixture::{Fixture, custom};
 use shardproof_prover::{Answer, Plan, Query, Schedule, Scheme};
 use shardproof_verifier::Fr;

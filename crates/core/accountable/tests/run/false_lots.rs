@@ -4,7 +4,8 @@ use bytes::Bytes;
 use shardproof_accountable::{
     Acquittal, Bundle, Domain, FalseLot, Id, Identity, JobName, Lot, Mistrial, Reply, try_bundle,
 };
-use shardproof_circuit::{Digest, generate::Kind};
+use shardproof_circuit::generate::Kind;
+use shardproof_digest::Digest;
 use shardproof_prover::fixture::Fixture;
 
 /// A lot of these witnesses, and a signed answer with these slices.

@@ -2,7 +2,7 @@
 
 use foldhash::fast::FixedState;
 use shardproof_accountable::{Address, Id};
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
 use shardproof_scheduler::{Key, MILLISECOND, SECOND, Time};
 
 type HashMap<K, V> = std::collections::HashMap<K, V, FixedState>;

@@ -7,7 +7,7 @@
 use alloc::vec::Vec;
 
 use shardproof_accountable::{Address, Id};
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
 
 use crate::Scheduler;
 

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use shardproof_accountable::{Address, Id, JobName, Question, Want};
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
 use shardproof_scheduler::{
     Command, Demand, HandedBack, Key, Keys, MILLISECOND, Newcomer, SECOND, Scheduler, Standing,
     Step, Time, Tuning, Usage, Workload,

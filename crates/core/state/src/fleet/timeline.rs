@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
 use shardproof_protocol::{
     Address, Id, JobName,
     api::{Span, SpanOutcome, Timeline},

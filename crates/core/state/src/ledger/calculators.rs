@@ -1,6 +1,6 @@
 //! Which calculator each circuit has.
 
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
 use shardproof_protocol::Id;
 use shardproof_protocol::api::{ApiError, ErrorCode};
 

@@ -6,7 +6,7 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
 use shardproof_protocol::{
     Id, JobName,
     api::{ApiError, ErrorCode, owner_of},

@@ -2,7 +2,7 @@
 //!
 //! Either has the upload's id. So if a restore makes both happen, a market sees one run, and pays once.
 
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
 use shardproof_protocol::{Id, JobName};
 
 use super::{Event, Ledger};

@@ -30,7 +30,7 @@ use std::{
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha12Rng;
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
 use shardproof_protocol::{Id, api::Overview};
 use shardproof_prover::CutKey;
 use shardproof_verifier::Fr;

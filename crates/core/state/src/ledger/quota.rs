@@ -7,7 +7,7 @@
 
 use std::collections::BTreeSet;
 
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
 use shardproof_protocol::Id;
 use shardproof_protocol::api::{ApiError, ErrorCode, spans_of};
 use shardproof_prover::{Cut, CutKey, Price};

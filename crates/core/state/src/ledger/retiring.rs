@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
 use shardproof_protocol::api::{ApiError, ErrorCode, owner_of, spans_of};
 use shardproof_prover::CutKey;
 use shardproof_writes::Write;

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use rand::RngExt;
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
 use shardproof_protocol::Id;
 
 use super::{

@@ -10,7 +10,7 @@
 use std::collections::BTreeSet;
 
 use shardproof_accountable::Run;
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
 use shardproof_protocol::{Address, Id};
 
 use super::{

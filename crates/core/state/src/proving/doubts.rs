@@ -3,7 +3,7 @@
 //! Nothing waits for that record. The next leader replays it by itself, whatever has become of its run.
 
 use shardproof_accountable::Computation;
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
 use shardproof_protocol::Id;
 use shardproof_writes::Write;
 

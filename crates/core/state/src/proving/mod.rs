@@ -33,7 +33,7 @@ use std::{
 use rand::SeedableRng;
 use rand_chacha::ChaCha12Rng;
 use shardproof_accountable::{self as accountable, Durable};
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
 use shardproof_protocol::{Address, Id, Recall, api::Overview};
 use shardproof_prover::Grouping;
 use shardproof_writes::{MAX_WRITES, Write};

@@ -2,7 +2,7 @@
 //! is not trusted.
 
 use bytes::Bytes;
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
 use shardproof_protocol::{Id, Recall};
 
 pub struct Pieces {

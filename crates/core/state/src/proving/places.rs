@@ -1,7 +1,7 @@
 //! Where a run's inputs are in the blob store, and what the run and the scheduler are told of them.
 
 use shardproof_accountable::Assignment;
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
 use shardproof_protocol::{Id, Source};
 use shardproof_prover::{Array, BarrierPlan, CutKey, Input, InputKind, Inputs, Plan};
 use shardproof_scheduler::{Key, Keys, Step, Workload};

@@ -13,7 +13,7 @@ use shardproof_accountable::{
     self as accountable, Assignment, Computation, Computed, Evidence, Line, Outcome, Reads, Run,
     Testimony, Verdict,
 };
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
 use shardproof_protocol::{Address, Id, Source, api::Receipt};
 use shardproof_prover::InputKind;
 use shardproof_verifier::VerifiedProof;

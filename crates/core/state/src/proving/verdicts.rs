@@ -1,7 +1,7 @@
 //! From the judge's verdicts to records, evidence and bans.
 
 use shardproof_accountable::{Computed, Outcome, Verdict};
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
 use shardproof_protocol::{Address, Id, JobName, api::VerdictSummary};
 use shardproof_writes::{MAX_WRITES, Write};
 

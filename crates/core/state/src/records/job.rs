@@ -2,7 +2,7 @@
 
 use ark_ff::{BigInteger, PrimeField};
 use serde::{Deserialize, Serialize};
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
 use shardproof_protocol::{
     Id,
     api::{Failure, FailureCode, SpanRange},

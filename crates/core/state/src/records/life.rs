@@ -1,7 +1,7 @@
 //! What has happened to a circuit's id. Its own record never changes, and is archived.
 
 use serde::{Deserialize, Serialize};
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
 
 /// It is written with the circuit's first registration, and with each retirement.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

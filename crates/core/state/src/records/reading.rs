@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, bail, ensure};
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
 use shardproof_protocol::{Address, Id, api::spans_of};
 use shardproof_writes::REBUILT;
 

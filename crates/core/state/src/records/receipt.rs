@@ -1,7 +1,7 @@
 //! A receipt as it is stored.
 
 use serde::{Deserialize, Deserializer, Serialize};
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
 use shardproof_protocol::{
     Address, Id, Signature, SignedReceipt,
     api::{Receipt, WorkerReceipt},

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use shardproof_accountable::{Body, Record};
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
 use shardproof_protocol::Id;
 use shardproof_writes::copy_key;
 

@@ -220,7 +220,7 @@ mod tests {
     use super::*;
 
     fn worker(number: u64) -> Address {
-        Address(*shardproof_circuit::Digest::of(&number.to_le_bytes()).0.first_chunk().unwrap())
+        Address(*shardproof_digest::Digest::of(&number.to_le_bytes()).0.first_chunk().unwrap())
     }
 
     /// As the next leader finds them, once so many pages are archived.

@@ -23,7 +23,8 @@ use std::ops::Range;
 
 use ark_bn254::Fr;
 use serde::{Deserialize, Serialize};
-use shardproof_circuit::{Digest, Witness};
+use shardproof_circuit::Witness;
+use shardproof_digest::Digest;
 use shardproof_kernels::Kernel;
 
 use self::graph::{Graph, Signs};

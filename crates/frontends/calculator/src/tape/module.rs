@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::ops::Range;
 
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
 use wasmtime::wasmparser::{
     ConstExpr, DataKind, ElementItems, ElementKind, ExternalKind, FuncType, FunctionBody,
     KnownCustom, Name, Operator as Wasm, Parser, Payload, Validator, WasmFeatures,

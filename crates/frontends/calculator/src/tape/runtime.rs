@@ -1,7 +1,7 @@
 //! The functions that circom puts into every calculator. They are known by their code, so a module
 //! that only borrows their names gets no tape.
 
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
 use wasmtime::wasmparser::{BlockType, MemArg, Operator as Wasm};
 
 use super::operators::Operator;

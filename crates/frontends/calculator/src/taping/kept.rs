@@ -10,7 +10,7 @@ use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 
 use rustix::fs::OFlags;
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
 
 use super::{ARGUMENT, Request, in_background, seal};
 use crate::{cache, compiler};

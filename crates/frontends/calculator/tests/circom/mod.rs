@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use shardproof_calculator::Tape;
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
 
 /// Writes `NAME.r1cs` and `NAME.wasm` into the folder, and returns the second's content.
 pub fn compile(folder: &Path, name: &str, source: &str) -> Vec<u8> {

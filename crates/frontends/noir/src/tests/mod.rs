@@ -15,7 +15,8 @@ use acvm::acir::{circuit, native_types::Witness};
 use ark_bn254::Fr;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use shardproof_circuit::{Circuit, Digest, R1csLayout};
+use shardproof_circuit::{Circuit, R1csLayout};
+use shardproof_digest::Digest;
 
 use self::drawn::{Draft, Kind, PARAMETERS};
 use self::forger::Constraints;

@@ -12,8 +12,8 @@ use axum::response::{IntoResponse, Response};
 use axum::{BoxError, Json, body::Body};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
-use shardproof_circuit::Digest;
 use shardproof_coordinator::{Leader, Workshop, evidence, records::FeedHead};
+use shardproof_digest::Digest;
 use shardproof_protocol::api::{
     ApiError, ErrorCode, NumberedReceipt, Receipt, ReceiptCursor, VerdictSummary,
 };

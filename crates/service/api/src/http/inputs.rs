@@ -4,7 +4,7 @@ use axum::Json;
 use axum::extract::{Path, Query, State};
 use bytes::Bytes;
 use serde_json::value::RawValue;
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
 use shardproof_protocol::api::{CalculatorInfo, JobStatus};
 use utoipa_axum::{router::OpenApiRouter, routes};
 

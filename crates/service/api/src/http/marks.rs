@@ -4,8 +4,9 @@ use axum::extract::{Request, State};
 use axum::http::StatusCode;
 use axum::middleware::Next;
 use axum::response::Response;
+use shardproof_protocol::Id;
 use shardproof_protocol::api::{ApiError, ErrorCode};
-use shardproof_protocol::{Id, MARK_HEADER, SERVICE_HEADER};
+use shardproof_system::{MARK_HEADER, SERVICE_HEADER};
 
 use super::Api;
 use super::error::{Answer, refuse};

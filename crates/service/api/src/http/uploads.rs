@@ -3,7 +3,7 @@
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use serde::Deserialize;
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
 use shardproof_protocol::Id;
 use shardproof_protocol::api::{
     Grant, JobStatus, NewUpload, OpenUpload, Pack, SliceName, SlicedSubmission, Submission, Turn,

@@ -5,7 +5,7 @@ use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
 use shardproof_calculator::Caged;
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
 use tokio::time::Instant;
 
 pub const KEPT: usize = 256;

@@ -6,12 +6,13 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{StreamExt, future::ready, stream};
 use shardproof_calculator::{Error, Input, MAX_BYTES};
-use shardproof_circuit::{Digest, Witness};
+use shardproof_circuit::Witness;
 use shardproof_coordinator::records::{CalculatorRecord, Statement};
 use shardproof_coordinator::{
     Leader, Opened,
     ledger::{Terms, UploadInfo},
 };
+use shardproof_digest::Digest;
 use shardproof_protocol::api::{ApiError, CalculatorInfo, CircuitInfo, JobStatus, SlicedWitness};
 use shardproof_prover::CutKey;
 use shardproof_slicing::{Stop, blocking};

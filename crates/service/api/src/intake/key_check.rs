@@ -5,8 +5,8 @@ use std::sync::{Arc, Mutex, Weak};
 use std::time::Instant;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use shardproof_circuit::Digest;
 use shardproof_coordinator::{Workshop, keys::key_source, registrations::store_cut_key};
+use shardproof_digest::Digest;
 use shardproof_protocol::Source;
 use shardproof_prover::CutKey;
 use shardproof_slicing::blocking;

@@ -9,8 +9,8 @@
 
 use std::sync::Arc;
 
-use shardproof_circuit::Digest;
 use shardproof_coordinator::{Leader, ledger::Ledger, records};
+use shardproof_digest::Digest;
 use shardproof_protocol::api::{ApiError, CircuitInfo};
 use shardproof_prover::{Cut, CutKey, MAX_LOG_CHUNK, Scheme};
 use shardproof_verifier::MAX_STACKED_WITNESSES;

@@ -12,8 +12,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture, future::Shared};
-use shardproof_circuit::Digest;
 use shardproof_coordinator::keys::SliceRef;
+use shardproof_digest::Digest;
 use shardproof_protocol::api::{ApiError, Pack, SliceHeader, SliceName};
 use shardproof_slicing::Slice;
 use shardproof_store::pack_check;

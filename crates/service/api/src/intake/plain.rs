@@ -6,12 +6,13 @@
 use std::{future::ready, ops::Range, sync::Arc};
 
 use futures::{FutureExt, StreamExt, stream};
-use shardproof_circuit::{Digest, Witness};
+use shardproof_circuit::Witness;
 use shardproof_coordinator::{
     Leader, Opened,
     ledger::{Terms, UploadInfo},
     records::Statement,
 };
+use shardproof_digest::Digest;
 use shardproof_protocol::api::{
     ApiError, ErrorCode, Flaw, JobStatus, NewUpload, SlicedWitness, Submission,
 };

@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
-use shardproof_circuit::{Circuit, Conversion, Digest, Error, R1csChoice, R1csLayout};
+use shardproof_circuit::{Circuit, Conversion, Error, R1csChoice, R1csLayout};
 use shardproof_coordinator::records::Cut;
+use shardproof_digest::Digest;
 use shardproof_protocol::api::{ApiError, CircuitInfo, ErrorCode};
 use shardproof_prover::{Appetite, ChunksMade, Setup, key_conversion, log_rows};
 

@@ -14,10 +14,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use shardproof_circuit::{
-    Circuit, Digest, Error, KeptConstraints, R1csChoice, R1csLayout, Relation,
-};
+use shardproof_circuit::{Circuit, Error, KeptConstraints, R1csChoice, R1csLayout, Relation};
 use shardproof_coordinator::{Leader, Node, keys};
+use shardproof_digest::Digest;
 use shardproof_protocol::api::{ApiError, CircuitInfo, ErrorCode, Registration};
 use shardproof_prover::{Appetite, ChunksMade, Cut, CutKey, Scheme, Setup, check_cut, log_rows};
 use shardproof_slicing::blocking;

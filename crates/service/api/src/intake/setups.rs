@@ -9,8 +9,8 @@ use std::sync::{Arc, Mutex, OnceLock};
 
 use anyhow::{Context, ensure};
 use futures::future::{BoxFuture, FutureExt, Shared};
-use shardproof_circuit::Digest;
 use shardproof_coordinator::ledger::Ledger;
+use shardproof_digest::Digest;
 use shardproof_protocol::api::{ApiError, ErrorCode, KeyMaking, SetupInfo};
 use shardproof_prover::commitment::CombiningKey;
 use shardproof_prover::{CutKey, Place, Scheme, Setup};

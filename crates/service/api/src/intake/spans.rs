@@ -8,7 +8,6 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use shardproof_circuit::Digest;
 use shardproof_coordinator::keys::{self, SliceRef, slice_origin};
 use shardproof_coordinator::records::{KeptRecord, Manifest, SpanPlan, Statement};
 use shardproof_coordinator::{
@@ -16,6 +15,7 @@ use shardproof_coordinator::{
     ledger::{Terms, UploadInfo},
     storing::StoredValue,
 };
+use shardproof_digest::Digest;
 use shardproof_protocol::Id;
 use shardproof_protocol::api::{
     ApiError, ErrorCode, MAX_SPAN_BATCHES, SliceName, SlicedWitness, SpanRange, spans_of,

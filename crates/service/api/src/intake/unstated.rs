@@ -3,12 +3,13 @@
 use std::sync::Arc;
 
 use ark_ff::{BigInt, PrimeField};
-use shardproof_circuit::{Digest, Witness};
+use shardproof_circuit::Witness;
 use shardproof_coordinator::records::{Cause, FailureRecord, Statement, encode};
 use shardproof_coordinator::{
     Leader, Opened,
     ledger::{Terms, UploadInfo},
 };
+use shardproof_digest::Digest;
 use shardproof_protocol::api::{ApiError, JobStatus, NewUpload};
 use shardproof_prover::CutKey;
 use shardproof_slicing::stand_in_statement;

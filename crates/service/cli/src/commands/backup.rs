@@ -9,8 +9,9 @@ use rustix::fs::Mode;
 use serde::Serialize;
 use shardproof_coordinator::backup::{Copied, Unfinished, back_up};
 use shardproof_local::cluster::credentials::RECEIPT_KEY;
-use shardproof_protocol::{Identity, KeyFile};
+use shardproof_protocol::Identity;
 use shardproof_store::Blobs;
+use shardproof_system::KeyFile;
 
 use super::coordinator::{KEY_IS_AWAITED, receipt_key_file, seen_marks_file};
 use crate::cell_stores::{Cell, CellStores, folder_of, full_name};

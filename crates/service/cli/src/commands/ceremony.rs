@@ -3,7 +3,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use shardproof_ceremony::{Ceremony, Error, Rejection};
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
 use shardproof_prover::PstSetup;
 use shardproof_verifier::opening::OpeningKey;
 

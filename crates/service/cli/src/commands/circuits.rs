@@ -1,8 +1,8 @@
 //! circuits and retire.
 
 use anyhow::Result;
-use shardproof_circuit::Digest;
 use shardproof_client::CircuitInfo;
+use shardproof_digest::Digest;
 
 use crate::output::{Outcome, Output};
 use crate::service::{Service, lines};

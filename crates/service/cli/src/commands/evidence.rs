@@ -2,7 +2,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use serde_json::json;
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
 use shardproof_protocol::try_bundle;
 
 use crate::output::{Outcome, Output};

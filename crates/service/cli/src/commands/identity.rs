@@ -2,7 +2,8 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use serde_json::json;
-use shardproof_protocol::{Identity, KeyFile};
+use shardproof_protocol::Identity;
+use shardproof_system::KeyFile;
 
 use crate::output::{Outcome, Output};
 use crate::secrets::key_digits;

@@ -3,8 +3,9 @@ use std::path::PathBuf;
 use anyhow::Result;
 use shardproof_market::Counter;
 use shardproof_market::judge::{self, Clerk, Config};
-use shardproof_protocol::{Identity, KeyFile};
+use shardproof_protocol::Identity;
 use shardproof_relay::Url;
+use shardproof_system::KeyFile;
 
 use crate::output::Outcome;
 use crate::service::Service;

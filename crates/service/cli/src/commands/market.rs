@@ -6,8 +6,9 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use shardproof_market::market::{self, Config};
 use shardproof_market::{Wallet, parse_units};
-use shardproof_protocol::{Address, Identity, KeyFile};
+use shardproof_protocol::{Address, Identity};
 use shardproof_relay::Confirmations;
+use shardproof_system::KeyFile;
 use tokio::net::TcpListener;
 
 use crate::account::Account;

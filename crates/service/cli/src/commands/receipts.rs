@@ -4,8 +4,8 @@ use std::path::PathBuf;
 use anyhow::{Result, bail, ensure};
 use futures::future::try_join_all;
 use serde_json::json;
-use shardproof_circuit::Digest;
 use shardproof_client::{Client, Error, NumberedReceipt};
+use shardproof_digest::Digest;
 use shardproof_protocol::api::{ErrorCode, Receipt, ReceiptCursor};
 
 use crate::feed::{Feed, Source, export, numbered};

@@ -4,9 +4,10 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use shardproof_ceremony::{Ptau, Trust, import_ptau};
-use shardproof_circuit::{Digest, MAX_GATES};
-use shardproof_local::files::{Draft, PUBLIC};
+use shardproof_circuit::MAX_GATES;
+use shardproof_digest::Digest;
 use shardproof_prover::{Scheme, Setup};
+use shardproof_system::files::{Draft, PUBLIC};
 
 use crate::output::{Outcome, Output};
 use crate::provenance::Provenance;

@@ -3,8 +3,8 @@ use std::time::Duration;
 
 use anyhow::Result;
 use serde_json::json;
-use shardproof_circuit::Digest;
 use shardproof_client::{Client, Error};
+use shardproof_digest::Digest;
 use shardproof_protocol::api::{
     ErrorCode, JobStatus, LatestSpan, MAX_SPAN_BATCHES, SpanMode, SpanRange, SpanSettings, Spanning,
 };

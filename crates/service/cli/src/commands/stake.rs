@@ -4,8 +4,9 @@ use std::time::UNIX_EPOCH;
 use anyhow::{Result, ensure};
 use serde_json::json;
 use shardproof_market::{Contract, Counter, Standing, U256, Wallet, ether, owner, parse_units};
-use shardproof_protocol::{Address, Identity, KeyFile};
+use shardproof_protocol::{Address, Identity};
 use shardproof_relay::Url;
+use shardproof_system::KeyFile;
 use shardproof_worker::{IDENTITY_FILE, RECORD_FILE, read_payslips};
 
 use crate::account::Account;

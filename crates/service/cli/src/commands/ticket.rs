@@ -2,7 +2,8 @@ use std::path::PathBuf;
 use std::time::UNIX_EPOCH;
 
 use anyhow::Result;
-use shardproof_protocol::{Address, Identity, KeyFile, Ticket};
+use shardproof_protocol::{Address, Identity, Ticket};
+use shardproof_system::KeyFile;
 
 use crate::output::{Outcome, Output};
 

@@ -12,11 +12,11 @@ use serde_json::json;
 use shardproof_capacity::Bounds;
 use shardproof_local::cluster::credentials::CA;
 use shardproof_local::cluster::{Cluster, ClusterConfig, Fleet, Role, Worker};
-use shardproof_local::files::{SECRET, write};
 use shardproof_local::one_machine::OneMachine;
 use shardproof_local::ready::{PATIENCE, await_workers};
 use shardproof_protocol::Address;
 use shardproof_prover::Scheme;
+use shardproof_system::files::{SECRET, write};
 
 use crate::autoscaler::{Machines, Provider, follow};
 use crate::output::{Outcome, Output};

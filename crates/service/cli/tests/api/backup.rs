@@ -15,10 +15,11 @@ use shardproof_coordinator::{keys, opening, records::key};
 use shardproof_lab::cluster::{Cluster, ClusterConfig, Role, credentials::RECEIPT_KEY};
 use shardproof_lab::damage::{Lone, Meddling, Place, RawStores};
 use shardproof_protocol::{
-    Identity, KeyFile,
+    Identity,
     api::{JobState, NextSpan, SpanMode, SpanRange},
 };
 use shardproof_store::StoreConfig;
+use shardproof_system::KeyFile;
 
 use crate::lone::{OnS3, log, run_on};
 use crate::mending::rogue;

@@ -8,8 +8,8 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
-use shardproof_circuit::Digest;
 use shardproof_client::Slicing;
+use shardproof_digest::Digest;
 use shardproof_lab::cluster::{Cluster, ClusterConfig, Role};
 use shardproof_lab::damage::{Lone, Meddler, Meddling, Place, RawStores};
 use shardproof_store::Secret;

@@ -11,8 +11,8 @@ use shardproof_client::Client;
 use shardproof_lab::cluster::{Cluster, ClusterConfig, Role};
 use shardproof_lab::damage::Lone;
 use shardproof_local::process::Launch;
-use shardproof_protocol::MARK_HEADER;
 use shardproof_store::{SeenMarks, StoreConfig};
+use shardproof_system::MARK_HEADER;
 
 use crate::common::Folder;
 use crate::drills::succeeds;

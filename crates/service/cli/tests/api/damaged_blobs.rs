@@ -5,9 +5,9 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use futures::future::join_all;
-use shardproof_circuit::Digest;
 use shardproof_client::Slicing;
 use shardproof_coordinator::{keys, records::key};
+use shardproof_digest::Digest;
 use shardproof_lab::cluster::Role;
 use shardproof_lab::damage::make_unreadable;
 use shardproof_protocol::api::{ErrorCode, FailureCode};

@@ -7,9 +7,10 @@ use std::fs;
 use std::os::unix::fs::FileExt;
 
 use serde_json::json;
-use shardproof_circuit::{Digest, Witness};
+use shardproof_circuit::Witness;
 use shardproof_client::Slicing;
 use shardproof_coordinator::keys;
+use shardproof_digest::Digest;
 use shardproof_protocol::api::{ErrorCode, JobState};
 use shardproof_verifier::Fr;
 

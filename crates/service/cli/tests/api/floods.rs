@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use futures::{SinkExt, channel::mpsc};
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
 use shardproof_lab::cluster::{Role, credentials::CA};
 use shardproof_protocol::wire::{MAX_LISTED, pb};
-use shardproof_protocol::{Hello, Identity, KeyFile, Report};
+use shardproof_protocol::{Hello, Identity, Report};
+use shardproof_system::KeyFile;
 use shardproof_worker::fixture::{Dialer, read_authorities};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};

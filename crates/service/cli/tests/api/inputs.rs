@@ -7,8 +7,9 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 
 use serde_json::{Value, json};
-use shardproof_circuit::{Digest, Witness};
+use shardproof_circuit::Witness;
 use shardproof_client::{Input, Slicing};
+use shardproof_digest::Digest;
 use shardproof_protocol::api::{FailureCode, JobState, JobStatus};
 use shardproof_verifier::{Fr, Proof, parse_public, verify};
 

@@ -3,9 +3,10 @@
 mod same_key;
 
 use ark_ff::{BigInteger, Field, PrimeField};
-use shardproof_circuit::{Digest, R1csLayout, Witness};
+use shardproof_circuit::{R1csLayout, Witness};
 use shardproof_client::{Client, Slicing};
 use shardproof_coordinator::keys;
+use shardproof_digest::Digest;
 use shardproof_protocol::api::JobState;
 use shardproof_verifier::Fr;
 

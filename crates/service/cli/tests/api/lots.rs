@@ -5,8 +5,8 @@ mod leaders_part;
 use std::collections::BTreeSet;
 
 use serde_json::{Value, json};
-use shardproof_circuit::Digest;
 use shardproof_client::{Input, SubmitOptions};
+use shardproof_digest::Digest;
 use shardproof_lab::cluster::Role;
 use shardproof_lab::operator::await_workers;
 use shardproof_protocol::api::{Credit, FailureCode, JobState, JobStatus, Receipt};

@@ -219,7 +219,7 @@ async fn a_tenants_keys_do_not_depend_on_who_registered_the_file_first() {
         (Client::new(bob).unwrap(), Generator::new(Kind::Random, 256, 2).unwrap());
     generator.write_circuit(&file).unwrap();
     generator.write_witness(0, service.folder.path("public.wtns")).unwrap();
-    let id = shardproof_circuit::Digest::of(&fs::read(&file).unwrap());
+    let id = shardproof_digest::Digest::of(&fs::read(&file).unwrap());
     let asked = async || {
         service.get("alice", &format!("/v1/circuits/{id}?check=true&chunk_size=16")).await.text()
     };

@@ -1,7 +1,7 @@
 //! A tenant makes two calls at once, so that what one has read is stale when it acts.
 
 use serde_json::json;
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
 use shardproof_protocol::api::JobState;
 
 use crate::service::{SMALL, Service, Shape};

@@ -3,10 +3,10 @@
 use std::fs;
 use std::time::Duration;
 
-use shardproof_circuit::Digest;
 use shardproof_circuit::generate::{Generator, Kind};
 use shardproof_client::SubmitOptions;
 use shardproof_coordinator::{keys, records::key};
+use shardproof_digest::Digest;
 use shardproof_lab::damage::Meddling;
 use shardproof_protocol::api::{CircuitInfo, ErrorCode, JobState};
 use shardproof_store::Blobs;

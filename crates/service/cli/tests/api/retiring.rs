@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use shardproof_circuit::Digest;
 use shardproof_coordinator::{backup::back_up, keys};
+use shardproof_digest::Digest;
 use shardproof_lab::cluster::Role;
 use shardproof_lab::operator::check_evidence;
 use shardproof_protocol::api::ErrorCode;

@@ -8,7 +8,8 @@ use shardproof_lab::cluster::credentials::CA;
 use shardproof_lab::process::Launch;
 use shardproof_protocol::api::WorkerState;
 use shardproof_protocol::wire::{VOUCHER_PREFIX, pb};
-use shardproof_protocol::{Hello, Identity, KeyFile, Order, Reply, Report, Ticket};
+use shardproof_protocol::{Hello, Identity, Order, Reply, Report, Ticket};
+use shardproof_system::KeyFile;
 use shardproof_worker::fixture::{Dialer, read_authorities};
 
 use crate::lone::OnS3;

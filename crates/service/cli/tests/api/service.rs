@@ -7,9 +7,10 @@ use std::sync::Mutex;
 use std::time::Duration;
 
 use serde_json::{Value, json};
+use shardproof_circuit::Witness;
 use shardproof_circuit::generate::{Generator, Kind};
-use shardproof_circuit::{Digest, Witness};
 use shardproof_client::{Client, ClientConfig, Error, Slicing, SubmitOptions};
+use shardproof_digest::Digest;
 use shardproof_lab::cluster::{Cluster, ClusterConfig, Role, credentials::TOKENS};
 use shardproof_protocol::api::{ErrorCode, JobState, JobStatus, Pack, SliceName, Tokens};
 use shardproof_prover::{Carried, CutKey, Scheme, Shard, slice};

@@ -4,10 +4,11 @@ use std::fs;
 use std::path::Path;
 
 use shardproof_api::intake::Setups;
+use shardproof_circuit::Circuit;
 use shardproof_circuit::generate::{Generator, Kind};
-use shardproof_circuit::{Circuit, Digest};
 use shardproof_client::{Slicing, SubmitOptions};
 use shardproof_coordinator::keys;
+use shardproof_digest::Digest;
 use shardproof_local::process::Launch;
 use shardproof_protocol::api::{ErrorCode, JobState};
 use shardproof_prover::commitment::PowersWriter;

@@ -4,7 +4,8 @@ use std::process::Command;
 
 use shardproof_accountable::{Assignment, Evidence, Id, Identity, JobName, Judge};
 use shardproof_accountable::{Reply, Request, Testimony};
-use shardproof_circuit::{Circuit, Digest, R1csLayout, Witness};
+use shardproof_circuit::{Circuit, R1csLayout, Witness};
+use shardproof_digest::Digest;
 use shardproof_prover::{Answer, Grouping, Plan, Query, Refusal, fixture::Fixture};
 use shardproof_verifier::Fr;
 

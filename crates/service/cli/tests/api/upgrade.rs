@@ -10,14 +10,15 @@ use std::process::Command;
 use std::{env, fs};
 
 use futures::future::join_all;
-use shardproof_circuit::Digest;
 use shardproof_client::{Slicing, SubmitOptions};
 use shardproof_coordinator::{keys, records::key};
+use shardproof_digest::Digest;
 use shardproof_lab::cluster::credentials::RECEIPT_KEY;
 use shardproof_lab::operator::{await_workers, is_ready};
 use shardproof_lab::process::Process;
-use shardproof_protocol::{Identity, KeyFile, Tally};
+use shardproof_protocol::{Identity, Tally};
 use shardproof_store::{Envelope, StoreConfig};
+use shardproof_system::KeyFile;
 
 use crate::common::Folder;
 use crate::lone::run_on;

@@ -73,7 +73,7 @@ async fn a_new_leader_prefers_what_was_answered_for_to_whatever_a_url_has_stored
     for other in service.slices(&service.witness(1)).await {
         let (blob, inbox) = (pack(&[other]).1, folder.join("inbox-0"));
         std::fs::create_dir_all(&inbox).unwrap();
-        let name = format!("pack-{}", shardproof_circuit::Digest::of(&blob));
+        let name = format!("pack-{}", shardproof_digest::Digest::of(&blob));
         std::fs::write(inbox.join(name), blob).unwrap();
     }
     service.cluster.coordinators[0].process.restart().unwrap();
@@ -91,7 +91,7 @@ async fn what_another_tokens_url_has_stored_takes_no_empty_slot() {
     let folder = service.disk("blobs/_uploads").join(upload.rsplit('/').next().unwrap());
     let (blob, inbox) = (pack(&others[..1]).1, folder.join("inbox-0"));
     std::fs::create_dir_all(&inbox).unwrap();
-    let name = format!("pack-{}", shardproof_circuit::Digest::of(&blob));
+    let name = format!("pack-{}", shardproof_digest::Digest::of(&blob));
     std::fs::write(inbox.join(name), blob).unwrap();
     service.cluster.coordinators[0].process.restart().unwrap();
     service.cluster.leader().await.unwrap();
@@ -110,7 +110,7 @@ async fn a_submission_takes_the_packs_that_it_names_from_granted_urls_and_no_oth
     for (inbox, statement) in [("inbox-0", 1), ("inbox-1", 0)] {
         let blob = pack(&service.slices(&service.witness(statement)).await).1;
         std::fs::create_dir_all(folder.join(inbox)).unwrap();
-        let name = format!("pack-{}", shardproof_circuit::Digest::of(&blob));
+        let name = format!("pack-{}", shardproof_digest::Digest::of(&blob));
         std::fs::write(folder.join(inbox).join(name), blob).unwrap();
     }
     service.cluster.coordinators[0].process.restart().unwrap();

@@ -6,9 +6,8 @@ use shardproof_client::{Client, ClientConfig};
 use shardproof_local::cluster::credentials::CA;
 use shardproof_protocol::api::{ApiError, ErrorCode, FORWARD};
 use shardproof_protocol::wire::pb::{self, to_worker::Kind};
-use shardproof_protocol::{
-    API_PROTOCOL, Hello, Identity, KeyFile, VERSION_HEADER, WORKER_PROTOCOL,
-};
+use shardproof_protocol::{API_PROTOCOL, Hello, Identity, VERSION_HEADER, WORKER_PROTOCOL};
+use shardproof_system::KeyFile;
 use shardproof_worker::fixture::{Dialer, read_authorities};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 

@@ -6,10 +6,11 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, UNIX_EPOCH};
 
 use serde_json::json;
-use shardproof_circuit::Digest;
 use shardproof_client::{Client, ClientConfig};
+use shardproof_digest::Digest;
 use shardproof_protocol::api::{FORWARD, SEEN};
-use shardproof_protocol::{API_PROTOCOL, MARK_HEADER, SERVICE_HEADER, VERSION_HEADER};
+use shardproof_protocol::{API_PROTOCOL, VERSION_HEADER};
+use shardproof_system::{MARK_HEADER, SERVICE_HEADER};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader, copy, sink};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::process::Command;

@@ -4,8 +4,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use ark_ff::Field;
-use shardproof_circuit::{Builder, Circuit, Digest, Witness};
+use shardproof_circuit::{Builder, Circuit, Witness};
 use shardproof_client::{Client, Error, Slicing, SubmitOptions};
+use shardproof_digest::Digest;
 use shardproof_protocol::api::JobStatus;
 use shardproof_verifier::{Fr, format_public};
 

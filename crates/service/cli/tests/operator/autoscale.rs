@@ -12,7 +12,8 @@ use shardproof_lab::process::{Launch, Process};
 use shardproof_lab::scratch::Scratch;
 use shardproof_local::stores::Stores;
 use shardproof_protocol::api::{Drain, ErrorCode, JobState};
-use shardproof_protocol::{Address, Identity, KeyFile};
+use shardproof_protocol::{Address, Identity};
+use shardproof_system::KeyFile;
 
 use crate::cells::Service;
 use crate::metrics::sample;

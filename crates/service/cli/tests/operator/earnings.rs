@@ -11,9 +11,10 @@ use shardproof_lab::cluster::credentials::RECEIPT_KEY;
 use shardproof_lab::operator::await_workers;
 use shardproof_protocol::api::{Credit, Receipt, VerdictSummary};
 use shardproof_protocol::{
-    Accepted, Address, Id, Identity, JobName, KeyFile, Note, Payslip, Promised, Says, SignedNote,
+    Accepted, Address, Id, Identity, JobName, Note, Payslip, Promised, Says, SignedNote,
     SignedReceipt,
 };
+use shardproof_system::KeyFile;
 use shardproof_worker::{Entry, RECORD_FILE, read_record};
 
 use crate::restore::copy;

@@ -10,7 +10,8 @@ use serde_json::{Value, json};
 use shardproof_lab::cluster::Role;
 use shardproof_lab::cluster::credentials::RECEIPT_KEY;
 use shardproof_protocol::api::{Credit, Receipt, ReceiptLine};
-use shardproof_protocol::{Address, Identity, KeyFile};
+use shardproof_protocol::{Address, Identity};
+use shardproof_system::KeyFile;
 
 use crate::rig::{CHUNK_ROWS, CHUNKS, PATIENCE, Rig, TENANT, until};
 

@@ -4,7 +4,8 @@ use std::{collections::BTreeSet, fs, process::Command};
 
 use serde_json::{Value, json};
 use shardproof_lab::cluster::credentials::RECEIPT_KEY;
-use shardproof_protocol::{Identity, KeyFile};
+use shardproof_protocol::Identity;
+use shardproof_system::KeyFile;
 
 use crate::rig::{Rig, get};
 

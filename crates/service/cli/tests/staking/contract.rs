@@ -8,15 +8,16 @@ use alloy_sol_types::{SolCall, SolValue};
 use anyhow::Result;
 use serde_json::json;
 use shardproof_accountable::Domain;
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
 use shardproof_lab::scratch::Scratch;
 use shardproof_lab::staking::{Chain, STAKE, WINDOW_SECONDS, until, wallet, within};
 use shardproof_market::calls::*;
 use shardproof_market::{
     Charge, Contract, Standing, Terms, U256, Vote, Wallet, owner, parse_units,
 };
-use shardproof_protocol::{Address, Identity, KeyFile, Reply};
+use shardproof_protocol::{Address, Identity, Reply};
 use shardproof_relay::Signer;
+use shardproof_system::KeyFile;
 
 use crate::node::hosted;
 use crate::{assert_refused, repository};

@@ -3,12 +3,13 @@
 use std::fs;
 
 use serde_json::json;
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
 use shardproof_lab::process::Process;
 use shardproof_lab::scratch::Scratch;
 use shardproof_lab::staking::{Member, Stage, WINDOW_SECONDS, until, wallet, within};
 use shardproof_market::{Charge, Counter, Standing, U256, Vote, calls};
-use shardproof_protocol::{Identity, KeyFile, Reply};
+use shardproof_protocol::{Identity, Reply};
+use shardproof_system::KeyFile;
 
 use crate::{assert_refused, stage};
 

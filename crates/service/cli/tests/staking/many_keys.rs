@@ -21,7 +21,8 @@ use shardproof_market::calls::{earnedCall, stakeCall};
 use shardproof_protocol::api::{
     Credit, NumberedReceipt, Receipt, ReceiptCursor, ReceiptLine, WorkerReceipt,
 };
-use shardproof_protocol::{Address, Id, Identity, KeyFile, SignedReceipt, VERSION_HEADER};
+use shardproof_protocol::{Address, Id, Identity, SignedReceipt, VERSION_HEADER};
+use shardproof_system::KeyFile;
 
 use crate::pay::{restart_market, without_judges};
 

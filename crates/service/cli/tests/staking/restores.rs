@@ -11,7 +11,8 @@ use shardproof_lab::scratch::Scratch;
 use shardproof_lab::staking::{Member, Stage, until};
 use shardproof_market::{Counter, U256, owner};
 use shardproof_protocol::api::Credit;
-use shardproof_protocol::{Identity, JobName, KeyFile, Note, Payslip, Says, SignedNote, Ticket};
+use shardproof_protocol::{Identity, JobName, Note, Payslip, Says, SignedNote, Ticket};
+use shardproof_system::KeyFile;
 use shardproof_worker::RECORD_FILE;
 
 use crate::faults::maintain;

@@ -5,7 +5,7 @@ use std::path::Path;
 
 use futures::TryStreamExt;
 use futures::stream::BoxStream;
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
 use shardproof_slicing::{Slice, Stop};
 
 use crate::batch::Batch;

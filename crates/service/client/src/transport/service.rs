@@ -7,9 +7,10 @@ use std::path::{Path, PathBuf};
 use std::sync::{Once, OnceLock};
 
 use reqwest::{RequestBuilder, Response};
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
+use shardproof_protocol::Id;
 use shardproof_protocol::api::{ApiError, ErrorCode};
-use shardproof_protocol::{Id, SERVICE_HEADER};
+use shardproof_system::SERVICE_HEADER;
 
 use crate::{ClientConfig, Error};
 

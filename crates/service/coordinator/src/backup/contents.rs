@@ -12,15 +12,16 @@ use anyhow::{Result, ensure};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
 use shardproof_protocol::{Id, api::VerdictSummary};
 use shardproof_prover::CutKey;
-use shardproof_store::{Archive, Blobs, Deployment, Error, FORMAT, GIVEN_UP, Worth, part_key};
+use shardproof_store::{Archive, Blobs, Deployment, Error, FORMAT, Worth, part_key};
 
-use super::history::{Entry, History};
 use crate::core::Keep;
 use crate::evidence;
+use crate::history::{Entry, History};
 use crate::keys::{self, SliceRef};
+use crate::losses::{given_up, note_given_up};
 use crate::needs::{self, Contents, Need};
 use crate::opening::worth;
 use crate::records::{
@@ -31,8 +32,6 @@ use crate::sources;
 use crate::storing::StoredJournal;
 
 const AT_ONCE: usize = 16;
-/// The empty blob in each folder of [`GIVEN_UP`].
-const NOTE: &str = "note";
 
 /// What a copy came to.
 #[derive(Debug, Default, Serialize)]
@@ -574,20 +573,6 @@ pub async fn give_up(blobs: &Blobs, names: &BTreeSet<String>) -> Result<()> {
     let noted = given_up(blobs).await?;
     each(names.difference(&noted), async |name| Ok(note_given_up(blobs, name).await?)).await?;
     each(noted.difference(names), async |name| Ok(blobs.has_come_back(name).await?)).await
-}
-
-/// Notes that this one is, and leaves the other notes as they are.
-pub async fn note_given_up(blobs: &Blobs, name: &str) -> Result<(), Error> {
-    blobs.put(&format!("{GIVEN_UP}/{name}/{NOTE}"), "".into()).await
-}
-
-/// The blobs that an operator has given up.
-pub async fn given_up(blobs: &Blobs) -> Result<BTreeSet<String>, Error> {
-    Ok(blobs.list(GIVEN_UP).await?.iter().filter_map(|it| named_by(it)).map(String::from).collect())
-}
-
-fn named_by(note: &str) -> Option<&str> {
-    note.strip_prefix(GIVEN_UP)?.strip_prefix('/')?.strip_suffix(NOTE)?.strip_suffix('/')
 }
 
 async fn each<T>(

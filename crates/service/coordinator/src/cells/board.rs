@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
 use shardproof_protocol::Id;
 use shardproof_store::{Error, Metadata, STORE_COMMIT_BYTES, Service, Term};
 use tokio::time::{Instant, sleep, timeout};

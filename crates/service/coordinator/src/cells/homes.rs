@@ -178,7 +178,8 @@ impl Homes {
 
 #[cfg(test)]
 mod tests {
-    use shardproof_circuit::{Digest, generate::Kind};
+    use shardproof_circuit::generate::Kind;
+    use shardproof_digest::Digest;
     use shardproof_protocol::api::{SpanMode, SpanSettings};
     use shardproof_prover::fixture::Fixture;
 

@@ -3,7 +3,7 @@
 //! The loss of the metadata store takes back a verdict that no mark holds. So each of these calls
 //! either waits for that mark, or answers as if the verdict had not been given yet.
 
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
 use shardproof_protocol::api::{
     ErrorCode, Overview, SpanOutcome, Timeline, VerdictSummary, WorkerStatus,
 };

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
 
 use super::{Leader, Marked, Result, only, unavailable};
 use crate::{ledger::Ledger, records::CalculatorRecord};

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
 use shardproof_protocol::wire::MAX_MESSAGE_BYTES;
 use shardproof_protocol::{Address, Commission, FalseLot, Id, Lot, Order, Recall, Reply, Report};
 use shardproof_prover::Examiner;

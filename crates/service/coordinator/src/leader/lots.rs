@@ -14,7 +14,7 @@ use futures::future::{BoxFuture, try_join_all};
 use futures::stream::{BoxStream, FuturesUnordered};
 use futures::{StreamExt, TryFutureExt, channel::mpsc};
 use shardproof_accountable::Testimony;
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
 use shardproof_protocol::{Commission, FalseLot, Id, Lot, Reply};
 use shardproof_prover::Examiner;
 use tokio::sync::oneshot;

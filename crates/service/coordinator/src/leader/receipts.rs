@@ -8,7 +8,7 @@ use shardproof_protocol::{SignedReceipt, api::Receipt};
 use tokio::sync::OnceCell;
 
 use super::{Leader, Result, durability::cut, unavailable};
-use crate::backup::contents::given_up;
+use crate::losses::given_up;
 use crate::records::{Lookup, ReceiptRecord, Stored, key};
 use crate::storing::StoredValue;
 

@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use bytes::Bytes;
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
 use shardproof_protocol::api::{ApiError, ErrorCode};
 use shardproof_prover::CutKey;
 use shardproof_store::Sealed;
@@ -15,10 +15,10 @@ use tokio::sync::{Notify, RwLock};
 use tokio::time::{sleep, timeout};
 
 use super::{Leader, Result, reads::Read, unavailable};
-use crate::backup::contents::given_up;
-use crate::backup::key_hold;
 use crate::evidence::NamedKeys;
+use crate::key_hold;
 use crate::ledger::{KeysInUse, Ledger, Retired};
+use crate::losses::given_up;
 use crate::sources;
 use crate::{keys, registrations::read_cut_key};
 

@@ -5,7 +5,7 @@ mod mending;
 use std::time::Duration;
 
 use futures::future::Either;
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
 use shardproof_protocol::{Id, api::JobStatus};
 use shardproof_verifier::{Fr, format_public};
 

@@ -13,7 +13,7 @@ use shardproof_store::{Error, Sealed};
 use tokio::time::sleep;
 
 use super::Leader;
-use crate::backup::key_hold;
+use crate::key_hold;
 use crate::keys;
 use crate::ledger::Sweep;
 use crate::records::{JobRecord, Place, StatementRecord, Stored, decode, encode, key};

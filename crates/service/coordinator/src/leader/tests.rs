@@ -4,8 +4,9 @@ use std::future::pending;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use shardproof_protocol::{Identity, KeyFile};
+use shardproof_protocol::Identity;
 use shardproof_store::{Blobs, Error, Term, Write};
+use shardproof_system::KeyFile;
 
 use super::*;
 use crate::Policy;

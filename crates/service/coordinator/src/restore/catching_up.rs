@@ -9,7 +9,7 @@ use anyhow::ensure;
 use shardproof_protocol::SignedReceipt;
 use shardproof_store::{Blobs, Write};
 
-use crate::backup::history::History;
+use crate::history::History;
 use crate::records::{
     FeedHead, FloorRecord, JobRecord, Place, ReceiptRecord, Records, StatementRecord, Stored,
     VERDICTS_A_PAGE, decode, encode, key, put,

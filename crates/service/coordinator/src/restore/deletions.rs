@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use anyhow::Result;
 
-use crate::backup::history::History;
+use crate::history::History;
 use crate::records::{DeletionRecord, decode, encode, key};
 
 /// Each key, with the value that it should have. `losses` gets a line if there are any.

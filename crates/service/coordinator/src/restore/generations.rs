@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
 
-use crate::backup::history::History;
+use crate::history::History;
 use crate::records::key;
 
 /// Each key and value. `losses` gets a line if there are any, and one for each that is beyond reading.

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use shardproof_circuit::Digest;
 use shardproof_coordinator::time::SECOND;
+use shardproof_digest::Digest;
 use shardproof_protocol::api::Drain;
 use shardproof_protocol::{Address, Commission, Hello, Id, JobName, Lot};
 

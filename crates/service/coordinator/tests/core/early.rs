@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 
-use shardproof_circuit::Digest;
 use shardproof_coordinator::{
     keys,
     ledger::{FinishedUpload, Prior},
@@ -12,6 +11,7 @@ use shardproof_coordinator::{
     storing::StoredValue,
     time::SECOND,
 };
+use shardproof_digest::Digest;
 use shardproof_protocol::{Id, SignedReceipt, api::Receipt};
 use shardproof_verifier::format_public;
 

@@ -1,7 +1,6 @@
 //! Junk that comes faster than it is judged delays strangers, and nobody else.
 
 use shardproof_accountable::Rivals;
-use shardproof_circuit::Digest;
 use shardproof_coordinator::{
     keys,
     ledger::Prior,
@@ -9,6 +8,7 @@ use shardproof_coordinator::{
     records::{Statement, key},
     time::{MILLISECOND, SECOND},
 };
+use shardproof_digest::Digest;
 use shardproof_protocol::{Identity, Reply, Report};
 use shardproof_scheduler::Answered;
 

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use shardproof_accountable::Rivals;
-use shardproof_circuit::{Digest, generate::Kind};
+use shardproof_circuit::generate::Kind;
 use shardproof_coordinator::{
     Workshop, keys,
     ledger::Prior,
@@ -14,6 +14,7 @@ use shardproof_coordinator::{
     storing::StoredValue,
     time::{MILLISECOND, SECOND},
 };
+use shardproof_digest::Digest;
 use shardproof_protocol::{
     Address, Identity, Order, Recall, Reply, Request, SignedReceipt,
     api::{ApiError, Credit, ErrorCode, Receipt},

@@ -2,7 +2,7 @@
 
 use std::iter::from_fn;
 
-use shardproof_circuit::{Digest, generate::Kind};
+use shardproof_circuit::generate::Kind;
 use shardproof_coordinator::{
     keys::SliceRef,
     ledger::{Event, FinishedUpload, Ledger, Limits, Prior},
@@ -10,6 +10,7 @@ use shardproof_coordinator::{
     spec::RunSpec,
     time::{MILLISECOND, SECOND},
 };
+use shardproof_digest::Digest;
 use shardproof_protocol::{
     Address, Id,
     api::{

@@ -1,6 +1,5 @@
 //! A lot that was examined is paid once, whatever becomes of its batch, and its worker can prove that.
 
-use shardproof_circuit::Digest;
 use shardproof_coordinator::{
     core::Core,
     ledger::{FinishedUpload, Prior},
@@ -10,6 +9,7 @@ use shardproof_coordinator::{
     storing::StoredValue,
     time::SECOND,
 };
+use shardproof_digest::Digest;
 use shardproof_protocol::api::{Receipt, SpanMode, SpanSettings};
 use shardproof_protocol::{Address, Id, Payslip, Promised, SignedReceipt};
 

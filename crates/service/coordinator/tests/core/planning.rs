@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use shardproof_circuit::{Digest, generate::Kind};
+use shardproof_circuit::generate::Kind;
 use shardproof_coordinator::records::{Lookup, Statement};
 use shardproof_coordinator::{
     Policy,
@@ -12,6 +12,7 @@ use shardproof_coordinator::{
     ledger::Prior,
     time::{MILLISECOND, SECOND, Time},
 };
+use shardproof_digest::Digest;
 use shardproof_protocol::{Dropped, Hello, Identity, Order, Reply, Report};
 use shardproof_prover::{Answer, fixture::Fixture};
 

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use shardproof_circuit::{Digest, generate::Kind};
+use shardproof_circuit::generate::Kind;
 use shardproof_coordinator::{
     Policy,
     core::Core,
@@ -10,6 +10,7 @@ use shardproof_coordinator::{
     ledger::{KeySize, Ledger, Limits, Prior, Unpaid},
     records::Statement,
 };
+use shardproof_digest::Digest;
 use shardproof_protocol::Id;
 use shardproof_protocol::api::{ApiError, CircuitInfo, ErrorCode};
 use shardproof_prover::{Cut, CutKey, commitment::CombiningKey, fixture::Fixture};

@@ -1,7 +1,7 @@
 //! What the blob store has lost, or cannot read, comes back from the workers or holds up nobody else.
 
 use bytes::Bytes;
-use shardproof_circuit::{Digest, generate::Kind};
+use shardproof_circuit::generate::Kind;
 use shardproof_coordinator::{
     ledger::Ledger,
     proving::{Task, Work},
@@ -9,6 +9,7 @@ use shardproof_coordinator::{
     setback::{KeyName, Setback},
     time::{MILLISECOND, SECOND},
 };
+use shardproof_digest::Digest;
 use shardproof_protocol::{Recall, api::Credit};
 use shardproof_prover::fixture::Fixture;
 

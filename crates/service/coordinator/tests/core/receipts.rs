@@ -1,6 +1,5 @@
 //! Receipts: their lines, and their chain when one cannot be drawn up or its head is lost.
 
-use shardproof_circuit::Digest;
 use shardproof_coordinator::records::ReceiptRecord;
 use shardproof_coordinator::{
     Workshop,
@@ -12,6 +11,7 @@ use shardproof_coordinator::{
     storing::StoredValue,
     time::SECOND,
 };
+use shardproof_digest::Digest;
 use shardproof_protocol::{
     Identity, Report, SignedReceipt,
     api::{Credit, Receipt, WorkerState},

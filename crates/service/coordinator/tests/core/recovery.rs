@@ -1,7 +1,6 @@
 //! What a new leader makes of the metadata store.
 
 use shardproof_accountable::Head;
-use shardproof_circuit::Digest;
 use shardproof_coordinator::{
     Policy, Workshop,
     core::{Action, Core},
@@ -10,6 +9,7 @@ use shardproof_coordinator::{
     recover,
     time::{MILLISECOND, SECOND, Time},
 };
+use shardproof_digest::Digest;
 use shardproof_protocol::api::{FailureCode, JobState, JobStatus};
 use shardproof_protocol::{Address, Id, Identity};
 use shardproof_prover::{CutKey, fixture::Fixture};

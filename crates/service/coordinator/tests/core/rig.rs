@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 
-use shardproof_circuit::Digest;
 use shardproof_circuit::generate::Kind;
 use shardproof_coordinator::records::Statement;
 use shardproof_coordinator::{
@@ -13,6 +12,7 @@ use shardproof_coordinator::{
     records::{Records, Stored},
     time::Time,
 };
+use shardproof_digest::Digest;
 use shardproof_protocol::{Id, JobName, api::ApiError};
 use shardproof_prover::fixture::Fixture;
 use shardproof_store::Write;

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
-use shardproof_circuit::{Digest, generate::Kind};
+use shardproof_circuit::generate::Kind;
 use shardproof_coordinator::{
     Policy, Workshop,
     core::{Action, Core},
@@ -15,6 +15,7 @@ use shardproof_coordinator::{
     storing::StoredValue,
     time::{MILLISECOND, SECOND, Time},
 };
+use shardproof_digest::Digest;
 use shardproof_protocol::{Hello, Id, Identity, Order, Reply, Report, Request, api::WorkerState};
 use shardproof_prover::fixture::Fixture;
 use shardproof_store::{Blobs, Write};

@@ -3,12 +3,12 @@
 mod orders;
 mod world;
 
-use shardproof_circuit::Digest;
 use shardproof_coordinator::{
     ledger::{FinishedUpload, Fullness::*, Ledger, Limits, Prior},
     records::{Cause, SpanPlan, Statement, Stored},
     time::{SECOND, Time},
 };
+use shardproof_digest::Digest;
 use shardproof_protocol::{
     Id,
     api::{ApiError, ErrorCode, NextSpan, SpanMode, SpanRange, SpanSettings, Waiting, spans_of},

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use shardproof_accountable::Commits;
-use shardproof_circuit::{Digest, generate::Kind};
+use shardproof_circuit::generate::Kind;
 use shardproof_coordinator::{
     Workshop, keys, payroll,
     proving::{Event, Next, Proving, Rules, Task},
@@ -13,6 +13,7 @@ use shardproof_coordinator::{
     storing::StoredValue,
     time::SECOND,
 };
+use shardproof_digest::Digest;
 use shardproof_protocol::{
     Address, Identity, Note, Reply, Request, SignedReceipt, Workbench,
     api::{Credit, Receipt},

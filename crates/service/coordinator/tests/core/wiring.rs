@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use shardproof_accountable::Rivals;
-use shardproof_circuit::{Digest, generate::Kind};
+use shardproof_circuit::generate::Kind;
 use shardproof_coordinator::{
     keys,
     ledger::Prior,
@@ -13,6 +13,7 @@ use shardproof_coordinator::{
     storing::load_proof,
     time::{MILLISECOND, SECOND},
 };
+use shardproof_digest::Digest;
 use shardproof_protocol::{
     Id, Identity, Order, Reply, Report, Request,
     api::{ErrorCode, SpanOutcome},

@@ -6,7 +6,8 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use anyhow::Result;
 use rayon::prelude::*;
-use shardproof_protocol::{Address, Identity, KeyFile};
+use shardproof_protocol::{Address, Identity};
+use shardproof_system::KeyFile;
 
 use super::link::Link;
 use super::network::{Endpoint, Network, behind};

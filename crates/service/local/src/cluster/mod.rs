@@ -16,12 +16,12 @@ use anyhow::{Context, Result, bail};
 use shardproof_client::{Client, ClientConfig};
 
 use crate::binaries::with_command;
-use crate::files;
 use crate::process::{Launch, Process, Usage, free_port};
 use crate::stores::Stores;
 use credentials::{CA, CERTIFICATE, CERTIFICATE_KEY, Credentials, RECEIPT_KEY, TOKENS};
 use fleet::Gateways;
 use network::{Endpoint, Network, behind};
+use shardproof_system::files;
 
 pub use fleet::{Fleet, ROGUE_LOG_SUFFIX, Role, Worker};
 pub use link::{Cut, Link};

@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use serde::de::{DeserializeOwned, IgnoredAny};
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
 use shardproof_kernels::Kernel;
 use shardproof_protocol::api::VerdictSummary;
 use tokio::io::{AsyncRead, AsyncReadExt};
@@ -76,7 +76,7 @@ impl Clerk {
     }
 
     fn command(&self, words: impl IntoIterator<Item = impl AsRef<OsStr>>) -> Command {
-        let mut command = Command::from(shardproof_local::process::command(&self.binary));
+        let mut command = Command::from(shardproof_system::command(&self.binary));
         command.arg("--json").args(words).env_remove("SHARDPROOF_LOG_FORMAT");
         command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::piped());
         command.kill_on_drop(true);

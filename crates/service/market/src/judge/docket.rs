@@ -10,9 +10,9 @@ use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard};
 
 use anyhow::{Context, Result, ensure};
-use shardproof_circuit::Digest;
-use shardproof_local::files::{self, SECRET};
+use shardproof_digest::Digest;
 use shardproof_protocol::{Address, Identity, api::MAX_CELLS};
+use shardproof_system::files::{self, SECRET};
 
 use super::adjourned::Adjourned;
 use crate::plea::Holding;

@@ -19,7 +19,7 @@ use alloy_primitives::U256;
 use alloy_provider::Provider;
 use anyhow::{Context, Result, ensure};
 use futures::future::select_all;
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
 use shardproof_protocol::{Address, Identity, api::MAX_CELLS};
 use shardproof_relay::Signer;
 use tokio::sync::{Semaphore, watch};

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
 use shardproof_protocol::{Address, api::MAX_CELLS};
 
 use crate::plea::Holding;

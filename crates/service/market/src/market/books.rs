@@ -21,10 +21,10 @@ use redb::{
     WriteTransaction,
 };
 use serde::Serialize;
-use shardproof_circuit::Digest;
-use shardproof_local::files::{self, PUBLIC};
+use shardproof_digest::Digest;
 use shardproof_protocol::api::{NumberedReceipt, ReceiptCursor};
 use shardproof_protocol::{Address, Id, Settled, Tally};
+use shardproof_system::files::{self, PUBLIC};
 
 use super::locked;
 use super::prices::Prices;

@@ -9,7 +9,7 @@ use axum::extract::{DefaultBodyLimit, FromRequestParts, Path, State};
 use axum::http::{StatusCode, request::Parts};
 use axum::routing::{get, put};
 use axum::{Json, Router};
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
 use shardproof_protocol::Address;
 
 use super::{ballots::Ballots, locked};

@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use alloy_primitives::{Address, B256, U256};
 use alloy_sol_types::{SolCall, SolEvent, sol};
 use anyhow::{Context, Result, bail, ensure};
-use shardproof_circuit::Digest;
 use shardproof_client::Client;
+use shardproof_digest::Digest;
 use tokio::sync::Mutex;
 
 use super::{Contract, State, reverts_with};

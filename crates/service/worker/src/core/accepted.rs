@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
 use shardproof_protocol::{Dropped, Report, Request, Source};
 use shardproof_prover::Input;
 

@@ -4,7 +4,7 @@ use std::io::Cursor;
 use std::time::Duration;
 
 use bytes::Bytes;
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
 use shardproof_protocol::{FalseLot, Id, Lot, Recall, Reply, Report};
 
 use super::weighed::Weighed;

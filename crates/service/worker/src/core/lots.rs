@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use shardproof_calculator::{Caged, Interest};
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
 use shardproof_protocol::{Commission, Dropped, Identity, Report, Source, WrongInput};
 
 use super::{FETCHES_AT_ONCE, answers::Answers, shelf::Shelf, weighed::Weighed};

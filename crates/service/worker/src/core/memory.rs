@@ -9,7 +9,7 @@
 use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::sync::Arc;
 
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
 use shardproof_protocol::{Id, Request, Workbench};
 use shardproof_prover::{Basis, Chunk, InputKind, Inputs, Place, Scheme, Shard, work_bytes};
 

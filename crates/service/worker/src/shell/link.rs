@@ -7,8 +7,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use rand::seq::SliceRandom;
+use shardproof_protocol::Order;
 use shardproof_protocol::wire::{MAX_SEEN, SEEN_HEADER, pb};
-use shardproof_protocol::{LatestMark, Order};
+use shardproof_system::LatestMark;
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 use tokio_stream::wrappers::UnboundedReceiverStream;
 use tokio_util::task::AbortOnDropHandle;

@@ -1,7 +1,7 @@
 //! The proof is the same bytes however the array is cut and however rounds are grouped.
 
-use shardproof_circuit::Digest;
 use shardproof_circuit::generate::{Generator, Kind};
+use shardproof_digest::Digest;
 use shardproof_prover::fixture::{Fixture, custom};
 use shardproof_prover::{Keys, Schedule, Scheme, Setup};
 use shardproof_verifier::{Relation, verify};

@@ -5,8 +5,8 @@ use std::sync::Mutex;
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use shardproof_circuit::Digest;
 use shardproof_circuit::generate::Kind;
+use shardproof_digest::Digest;
 use shardproof_prover::fixture::{Fixture, custom};
 use shardproof_prover::{
     Answer, Chunk, ChunksMade, Cut, CutKey, Grouping, InputKind, Place, Plan, Price, Query,

@@ -12,7 +12,7 @@ use std::{
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use shardproof_accountable::{Address, Id, JobName, Question, Want};
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
 use shardproof_scheduler::{
     Command, Demand, HandedBack, Key, Keys, MILLISECOND, Newcomer, SECOND, Scheduler, Service,
     Standing, Step, Time, Tuning, Usage, Workload,

@@ -1,6 +1,6 @@
 //! Which batches can join, where the next span ends, and what the tenant is shown of that.
 
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
 use shardproof_protocol::api::{
     ApiError, CircuitInfo, LatestSpan, MAX_SPAN_BATCHES, NextSpan, ReadyBatch, SpanRange, Spanning,
     spans_of,

@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
 use shardproof_protocol::api::SpanMode;
 
 use super::{Ledger, Tenant};

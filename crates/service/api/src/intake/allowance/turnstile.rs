@@ -6,8 +6,8 @@
 use std::collections::HashMap;
 use std::sync::{Mutex, MutexGuard};
 
-use shardproof_circuit::Digest;
 use shardproof_coordinator::Leader;
+use shardproof_digest::Digest;
 use shardproof_protocol::api::{ApiError, ErrorCode, SpanSettings};
 
 use crate::intake::bad_request;

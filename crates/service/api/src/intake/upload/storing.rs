@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use futures::stream::BoxStream;
 use futures::{FutureExt, TryStreamExt};
-use shardproof_circuit::Digest;
 use shardproof_coordinator::keys;
+use shardproof_digest::Digest;
 use shardproof_protocol::api::{ApiError, SliceHeader, SliceName, Volume};
 use shardproof_slicing::{Slice, Stop};
 

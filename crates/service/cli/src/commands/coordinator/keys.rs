@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
 use shardproof_protocol::Identity;
 use shardproof_store::SeenMarks;
 

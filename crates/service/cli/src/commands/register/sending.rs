@@ -8,8 +8,9 @@
 use std::path::Path;
 
 use anyhow::{Context, Result, bail};
-use shardproof_circuit::{Circuit, Digest, R1csChoice, R1csLayout};
+use shardproof_circuit::{Circuit, R1csChoice, R1csLayout};
 use shardproof_client::{CircuitInfo, Client};
+use shardproof_digest::Digest;
 use shardproof_prover::Scheme;
 use tempfile::{NamedTempFile, TempPath};
 

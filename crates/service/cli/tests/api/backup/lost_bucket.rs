@@ -223,7 +223,7 @@ async fn so_is_a_cut_key_that_has_come_back_and_each_shard_that_it_stood_for() {
     let service = &Service::start(NO_WORKERS).await;
     let (stores, blobs) = (&service.stores(), Blobs::in_folder(service.blob("")).unwrap());
     let key = service.cut_key().await;
-    let cut = keys::key(shardproof_circuit::Digest::of(&key.to_bytes()));
+    let cut = keys::key(shardproof_digest::Digest::of(&key.to_bytes()));
     let [kept, lost] = [0, 1].map(|chunk| keys::key(key.chunks[chunk].shard));
     let remove = |name: &str| fs::remove_file(service.blob(name)).unwrap();
     service.cluster.coordinators[0].process.kill();

@@ -1,7 +1,7 @@
 //! A blob that keeps giving errors is named, and nothing is given up for it.
 
-use shardproof_circuit::Digest;
 use shardproof_coordinator::keys;
+use shardproof_digest::Digest;
 use shardproof_lab::cluster::Role;
 use shardproof_lab::damage::Meddling;
 

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use shardproof_client::Client;
 use shardproof_lab::cluster::credentials::RECEIPT_KEY;
-use shardproof_protocol::MARK_HEADER;
 use shardproof_store::{Blobs, MARKS};
+use shardproof_system::MARK_HEADER;
 use tokio::time::{sleep, timeout};
 
 use super::{

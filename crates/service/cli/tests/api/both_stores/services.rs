@@ -6,7 +6,7 @@ use shardproof_client::{Client, ClientConfig, Error};
 use shardproof_lab::cluster::credentials::Credentials;
 use shardproof_local::process::{Launch, Process, free_port};
 use shardproof_protocol::api::ErrorCode;
-use shardproof_protocol::{MARK_HEADER, SERVICE_HEADER};
+use shardproof_system::{MARK_HEADER, SERVICE_HEADER};
 
 use super::{FOUNDED_AGAIN, WRONG_BACKUP};
 use crate::common::Folder;

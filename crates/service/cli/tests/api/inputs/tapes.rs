@@ -7,8 +7,8 @@ use std::fs;
 use std::process::Command;
 
 use serde_json::{Value, json};
-use shardproof_circuit::Digest;
 use shardproof_client::{Input, Slicing, SubmitOptions};
+use shardproof_digest::Digest;
 use shardproof_protocol::api::{FailureCode, JobState};
 use shardproof_verifier::parse_public;
 

@@ -6,7 +6,8 @@ use futures::{SinkExt, channel::mpsc};
 use shardproof_lab::cluster::credentials::CA;
 use shardproof_lab::damage::Meddling;
 use shardproof_protocol::wire::{VOUCHER_PREFIX, pb};
-use shardproof_protocol::{Hello, Identity, KeyFile, Order, Report};
+use shardproof_protocol::{Hello, Identity, Order, Report};
+use shardproof_system::KeyFile;
 use shardproof_worker::fixture::{Dialer, read_authorities};
 
 use crate::lone::OnS3;

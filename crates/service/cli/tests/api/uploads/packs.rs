@@ -3,8 +3,8 @@
 use std::fs;
 use std::path::PathBuf;
 
-use shardproof_circuit::Digest;
 use shardproof_client::Slicing;
+use shardproof_digest::Digest;
 use shardproof_lab::cluster::Role;
 use tokio::io::AsyncWriteExt;
 

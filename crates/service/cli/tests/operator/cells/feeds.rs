@@ -7,7 +7,8 @@ use serde_json::{Value, json};
 use shardproof_lab::cluster::{Role, credentials::RECEIPT_KEY};
 use shardproof_lab::operator::check_evidence;
 use shardproof_protocol::api::{Credit, ErrorCode};
-use shardproof_protocol::{Id, Identity, JobName, KeyFile, Note, Payslip, Says, SignedNote};
+use shardproof_protocol::{Id, Identity, JobName, Note, Payslip, Says, SignedNote};
+use shardproof_system::KeyFile;
 
 use super::{Service, TENANTS, places};
 use crate::metrics::{promtool, sample};

@@ -19,7 +19,8 @@ use shardproof_client::{Client, SubmitOptions};
 use shardproof_lab::cluster::{Cluster, ClusterConfig, Role, credentials::RECEIPT_KEY};
 use shardproof_lab::one_machine::OneMachine;
 use shardproof_lab::tenant::Tenant;
-use shardproof_protocol::{Identity, KeyFile};
+use shardproof_protocol::Identity;
+use shardproof_system::KeyFile;
 
 use crate::common::Folder;
 use crate::rig::{get, until};

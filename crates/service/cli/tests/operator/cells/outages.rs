@@ -10,7 +10,8 @@ use shardproof_lab::process::{Launch, Process};
 use shardproof_lab::scratch::Scratch;
 use shardproof_local::stores::Stores;
 use shardproof_protocol::api::{Revocation, WorkerState};
-use shardproof_protocol::{Identity, KeyFile, Ticket};
+use shardproof_protocol::{Identity, Ticket};
+use shardproof_system::KeyFile;
 
 use super::{Service, TENANTS};
 use crate::rig::{PATIENCE, until};

@@ -2,9 +2,10 @@
 
 use std::fs;
 
-use shardproof_circuit::{Digest, R1csLayout};
+use shardproof_circuit::R1csLayout;
 use shardproof_client::Client;
 use shardproof_coordinator::keys;
+use shardproof_digest::Digest;
 
 use super::{Reopened, launch, of_commits, read_json, reopen, unpacked};
 use crate::common::Folder;

@@ -1,13 +1,13 @@
 //! Reading from the archive what the ledger's spans ask for.
 
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
 use shardproof_protocol::api::{ErrorCode, JobState, spans_of};
 use shardproof_verifier::{Fr, parse_public};
 
 use super::super::{Job, Leader, Result, jobs::statement_of, unavailable};
 use crate::{
-    backup::contents::given_up,
     ledger::{Ledger, Unread},
+    losses::given_up,
     proofs::Proved,
     records::{Lookup, SpanPlan, Statement, Stored},
 };

@@ -5,13 +5,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::future::join_all;
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
 use tokio::sync::{Mutex, OnceCell};
 
 use super::super::Leader;
 use crate::{
-    backup::contents::given_up,
     ledger::Ledger,
+    losses::given_up,
     records::{JobRecord, Stage, decode, key},
 };
 

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
 use shardproof_protocol::Id;
 use shardproof_protocol::api::{JobStatus, LatestSpan, spans_of};
 use shardproof_store::{Blobs, Error};

@@ -1,12 +1,13 @@
 //! An unproved run that is too large to be replayed at once is replayed in turns.
 
-use shardproof_circuit::{Digest, generate::Kind};
+use shardproof_circuit::generate::Kind;
 use shardproof_coordinator::{
     Policy, keys,
     proving::{Rules, Task, Work},
     setback::Setback,
     time::{MILLISECOND, SECOND},
 };
+use shardproof_digest::Digest;
 use shardproof_protocol::{Id, Request, api::Credit};
 use shardproof_prover::fixture::Fixture;
 

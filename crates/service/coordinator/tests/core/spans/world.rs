@@ -8,7 +8,7 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 use std::iter::from_fn;
 use std::sync::{Arc, LazyLock};
 
-use shardproof_circuit::{Digest, generate::Kind};
+use shardproof_circuit::generate::Kind;
 use shardproof_coordinator::{
     ledger::{self, Archived, Begun, FinishedUpload, Former, Ledger, Limits, Prior, Unread},
     proofs::Proved,
@@ -19,6 +19,7 @@ use shardproof_coordinator::{
     spec::RunSpec,
     time::SECOND,
 };
+use shardproof_digest::Digest;
 use shardproof_protocol::Id;
 use shardproof_protocol::api::{ApiError, Deleted, NextSpan, SpanMode, SpanRange, SpanSettings};
 use shardproof_prover::fixture::Fixture;

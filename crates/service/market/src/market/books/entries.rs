@@ -6,7 +6,7 @@ use alloy_primitives::U256;
 use anyhow::Result;
 use redb::{ReadableTable, Table, TableDefinition, WriteTransaction};
 use serde::{Deserialize, Serialize};
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
 use shardproof_protocol::{
     Address, Id, Payslip, Settled,
     api::{NumberedReceipt, Receipt},

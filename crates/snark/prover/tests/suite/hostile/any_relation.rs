@@ -6,7 +6,7 @@ use ark_ff::{AdditiveGroup, BigInteger, Field};
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 use rayon::{ThreadPoolBuilder, prelude::*};
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
 use shardproof_prover::commitment::stride;
 use shardproof_prover::fixture::drawn::{Drawn, Rows, edge};
 use shardproof_prover::{

@@ -8,7 +8,7 @@ use ark_ff::{AdditiveGroup, BigInteger, Field, PrimeField};
 use rand::{RngExt, SeedableRng, seq::IndexedRandom, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 use rayon::{ThreadPoolBuilder, prelude::*};
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
 use shardproof_prover::fixture::drawn::edge;
 use shardproof_prover::{
     Answer, Basis, Chunk, MAX_LOG_TABLE, Place, Query, Scheme, Shard, Stage, replay,

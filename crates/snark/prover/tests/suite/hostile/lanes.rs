@@ -6,7 +6,7 @@ use ark_ff::{AdditiveGroup, Field};
 use rand::{RngExt, SeedableRng, seq::IndexedRandom, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 use rayon::{ThreadPool, ThreadPoolBuilder, prelude::*};
-use shardproof_circuit::Digest;
+use shardproof_digest::Digest;
 use shardproof_prover::commitment::stride;
 use shardproof_prover::fixture::drawn::edge;
 use shardproof_prover::{

@@ -1,0 +1,27 @@
+//! What travels between tenants, coordinators and workers: messages, signatures and evidence.
+
+mod admission;
+pub mod api;
+mod chain;
+mod claim;
+mod hearing;
+mod note;
+mod receipt;
+mod session;
+mod tally;
+mod version;
+#[cfg(feature = "wire")]
+pub mod wire;
+
+pub use admission::{Admission, Admitted, Binding, Login, NotAdmitted, Ticket};
+pub use claim::{Measure, Promised, Settled, Shortfall};
+pub use hearing::{Hearing, Owed};
+pub use note::{Accepted, Closed, Note, Payslip, Says, SignedNote, Stamp, Terms};
+pub use receipt::SignedReceipt;
+pub use session::{Commission, Dropped, Hello, Order, Recall, Report, Source};
+pub use shardproof_accountable::{
+    Acquittal, Address, Bundle, Evidence, FalseLot, Id, Identity, JobName, Judge, Lot, Mistrial,
+    Reply, Request, Said, Signature, Verdict, Workbench, WrongInput, try_bundle,
+};
+pub use tally::{BadReceipt, Followed, Tally};
+pub use version::{API_PROTOCOL, Incompatible, Protocol, VERSION_HEADER, WORKER_PROTOCOL};
