@@ -4,9 +4,9 @@ mod admission;
 pub mod api;
 mod chain;
 mod claim;
-mod hearing;
 mod note;
 mod receipt;
+mod reconciliation;
 mod session;
 mod tally;
 mod version;
@@ -15,12 +15,12 @@ pub mod wire;
 
 pub use admission::{Admission, Admitted, Binding, Login, NotAdmitted, Ticket};
 pub use claim::{Measure, Promised, Settled, Shortfall};
-pub use hearing::{Hearing, Owed};
 pub use note::{Accepted, Closed, Note, Payslip, Says, SignedNote, Stamp, Terms};
 pub use receipt::SignedReceipt;
+pub use reconciliation::{Owed, Reconciliation};
 pub use session::{Commission, Dropped, Hello, Order, Recall, Report, Source};
 pub use shardproof_accountable::{
-    Acquittal, Address, Bundle, Evidence, FalseLot, Id, Identity, JobName, Judge, Lot, Mistrial,
+    Acquittal, Address, Bundle, Evidence, FalseLot, Id, Identity, JobName, Judge, Lot, ReplayError,
     Reply, Request, Said, Signature, Verdict, Workbench, WrongInput, try_bundle,
 };
 pub use tally::{BadReceipt, Followed, Tally};

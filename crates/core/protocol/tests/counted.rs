@@ -2,7 +2,8 @@
 
 use shardproof_protocol::api::{Credit, Receipt};
 use shardproof_protocol::{
-    Address, Hearing, Id, Identity, JobName, Measure, Note, Payslip, Promised, Says, SignedReceipt,
+    Address, Id, Identity, JobName, Measure, Note, Payslip, Promised, Reconciliation, Says,
+    SignedReceipt,
 };
 
 #[test]
@@ -15,11 +16,11 @@ fn a_run_that_was_paid_at_an_unknown_cost_is_not_owed_without_its_receipt() {
     let successor = Receipt { tenant: "north".into(), ..Receipt::default() };
     let successor = SignedReceipt::sign(&Identity::from_seed([1; 32]), successor);
     for is_counted in [false, true] {
-        let mut hearing = Hearing::new(Promised::gather([&note]));
-        hearing.add_receipt(&successor);
+        let mut reconciliation = Reconciliation::new(Promised::gather([&note]));
+        reconciliation.add_receipt(&successor);
         if is_counted {
-            hearing.add_counted(worker, run, None);
+            reconciliation.add_counted(worker, run, None);
         }
-        assert_eq!(hearing.decide(Measure::Earned).0.is_empty(), is_counted);
+        assert_eq!(reconciliation.decide(Measure::Earned).0.is_empty(), is_counted);
     }
 }

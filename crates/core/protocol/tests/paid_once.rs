@@ -6,8 +6,8 @@ use shardproof_laws::for_all;
 use shardproof_laws::proptest::{collection::vec, prelude::*};
 use shardproof_protocol::api::{Credit, NumberedReceipt, Receipt, ReceiptLine, WorkerReceipt};
 use shardproof_protocol::{
-    Accepted, Address, Closed, Hearing, Id, Identity, JobName, Measure, Note, Payslip, Promised,
-    Says, Settled, SignedReceipt, Stamp, Tally, Terms,
+    Accepted, Address, Closed, Id, Identity, JobName, Measure, Note, Payslip, Promised,
+    Reconciliation, Says, Settled, SignedReceipt, Stamp, Tally, Terms,
 };
 
 const COSTS: [u64; 4] = [1, 10, 100, 1000];
@@ -208,16 +208,18 @@ impl World {
 
     fn claim(&mut self) {
         self.pay();
-        let mut hearing = Hearing::new(Promised::gather(&self.notes));
+        let mut reconciliation = Reconciliation::new(Promised::gather(&self.notes));
         for file in &self.files {
             match file {
                 File::Claims(claims) => {
-                    claims.iter().for_each(|it| hearing.add_settled(it.clone()))
+                    claims.iter().for_each(|it| reconciliation.add_settled(it.clone()))
                 }
-                File::Receipts(all) => all.iter().for_each(|it| hearing.add_receipt(&it.receipt)),
+                File::Receipts(all) => {
+                    all.iter().for_each(|it| reconciliation.add_receipt(&it.receipt))
+                }
             }
         }
-        let printed = serde_json::to_string(&hearing.decide(Measure::Earned).0).unwrap();
+        let printed = serde_json::to_string(&reconciliation.decide(Measure::Earned).0).unwrap();
         let claims: Vec<Settled> = serde_json::from_str(&printed).unwrap();
         claims.iter().for_each(|it| *self.paid.entry((it.worker, it.run)).or_default() += it.cost);
         self.files.push(File::Claims(claims));

@@ -14,7 +14,7 @@ use shardproof_accountable::Id;
 
 use crate::{
     Command, Scheduler, Time,
-    census::Capacity,
+    fleet_stats::Capacity,
     queue::LINE,
     runs::Run,
     tuning::{
@@ -216,7 +216,8 @@ impl Scheduler {
     /// the mark rises while jobs wait beside idle workers, and falls otherwise.
     fn adjust_tide(&mut self) {
         let (tide, since) = self.admission.tide;
-        let idle = if self.admission.waiting_jobs > 0 { self.fleet.census.idle_share } else { 0.0 };
+        let idle =
+            if self.admission.waiting_jobs > 0 { self.fleet.fleet_stats.idle_share } else { 0.0 };
         let tide = tide as f64 + (idle - IDLE_SHARE) * (self.now - since) as f64;
         self.admission.tide = ((tide as Time).min(HIGH_WATER - LOW_WATER), self.now);
     }
@@ -234,7 +235,7 @@ impl Scheduler {
 
     /// Work that nobody is doing must not keep other jobs from an idle fleet.
     pub(crate) fn overlook_stalled_runs(&mut self) {
-        if self.fleet.census.idle_share > 0.5 && self.admission.has_heads() {
+        if self.fleet.fleet_stats.idle_share > 0.5 && self.admission.has_heads() {
             let admitted = self.admission.admitted.iter().filter(|(_, load)| load.work > 0);
             let admitted = admitted.map(|((_, id), _)| *id);
             let stalled = admitted.filter(|id| self.now > self.runs[id].moved_at + HIGH_WATER);
@@ -254,8 +255,8 @@ impl Scheduler {
 
     fn has_room_for(&self, &Head { kind, place: (_, id) }: &Head) -> bool {
         let turn = self.runs[&id].turn.end;
-        let (books, census) = (&self.admission, &self.fleet.census);
-        let Capacity { speed, threads } = census.capacity(self.runs[&id].homes.len());
+        let (books, fleet_stats) = (&self.admission, &self.fleet.fleet_stats);
+        let Capacity { speed, threads } = fleet_stats.capacity(self.runs[&id].homes.len());
         // Those who were let in ahead of their turn do not take its place.
         let mut ahead = books.total;
         let later = books.admitted.iter().rev().take_while(|((other, _), _)| *other > turn);
@@ -269,7 +270,7 @@ impl Scheduler {
             return is_within(HIGH_WATER) || speed == 0.0;
         }
         let is_behind = self.slack.lag(self.now) > MISS;
-        let most_chunks = MOST_CHUNKS.min(CHUNKS_A_WORKER * census.pool_size(0));
+        let most_chunks = MOST_CHUNKS.min(CHUNKS_A_WORKER * fleet_stats.pool_size(0));
         let is_full = all.jobs >= RUNS_A_TENANT && (is_behind || all.chunks >= most_chunks);
         let is_beyond_bucket = self.easings().is_some_and(|it| all.jobs >= RUNS_A_TENANT << it);
         let has_memory = ahead.rows < threads * ROWS_A_THREAD || ahead.jobs < 2;

@@ -62,7 +62,7 @@ impl Scheduler {
 
     /// Brings the allowances of the run's open requests up to date.
     pub(crate) fn stretch(&mut self, id: Id) {
-        let (run, stretch) = (&mut self.runs[&id], self.fleet.census.stretch.max(1));
+        let (run, stretch) = (&mut self.runs[&id], self.fleet.fleet_stats.stretch.max(1));
         if core::mem::replace(&mut run.stretch, stretch) != stretch {
             let mut slots = core::mem::take(&mut run.slots);
             for (&chunk, slot) in &mut slots {

@@ -200,7 +200,7 @@ impl Scheduler {
     /// The share of the budget that would be spent with so many more bytes.
     pub(crate) fn spent(&self, more: u64) -> f64 {
         let budget =
-            LEAST_BUDGET.max(BUDGET_A_WORKER * self.fleet.census.pool_size(usize::MAX) as u64);
+            LEAST_BUDGET.max(BUDGET_A_WORKER * self.fleet.fleet_stats.pool_size(usize::MAX) as u64);
         if self.is_thrifty() { (self.downloads.bytes + more) as f64 / budget as f64 } else { 0.0 }
     }
 

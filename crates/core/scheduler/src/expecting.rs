@@ -26,7 +26,7 @@ impl Pace {
     }
 
     /// So much time has passed since the last census.
-    pub fn note_census(&mut self, time: Time, speed: f64, has_queue: bool) {
+    pub fn note_fleet_stats(&mut self, time: Time, speed: f64, has_queue: bool) {
         let (kept, answered) = (PACE_PERIOD as f64 / (PACE_PERIOD + time) as f64, self.answered);
         (self.got, self.promised, self.answered) = (self.got * kept, self.promised * kept, 0);
         if has_queue {
@@ -47,7 +47,7 @@ impl Pace {
 impl Scheduler {
     /// For each acknowledged run, unless there is no worker. It reads every live run.
     pub fn expected_ends(&self) -> Vec<(Id, Time)> {
-        let speed = self.fleet.census.whole().speed;
+        let speed = self.fleet.fleet_stats.whole().speed;
         let mut runs = Vec::from_iter(self.runs.values().filter(|it| it.is_acknowledged));
         runs.retain(|_| speed > 0.0);
         runs.sort_unstable_by_key(|run| run.turn.end);
@@ -68,8 +68,8 @@ impl Scheduler {
 
     /// What is left of it, if it had the fleet to itself.
     fn time_alone(&self, run: &Run, costs: &[Time]) -> Time {
-        let census = &self.fleet.census;
-        let height = (run.homes.len() as f64 / census.whole().speed).max(1.0);
+        let fleet_stats = &self.fleet.fleet_stats;
+        let height = (run.homes.len() as f64 / fleet_stats.whole().speed).max(1.0);
         let (height, reach) = run.layout.as_ref().map_or((height, 0), |it| it.height_and_reach());
         let chunk = run.left(costs.iter().copied()) / run.homes.len() as Time;
         let barriers = (costs.len() - run.barrier) as Time;

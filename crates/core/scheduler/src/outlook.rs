@@ -93,13 +93,13 @@ impl Scheduler {
                 queued.due = queued.due.into_iter().chain(due).min();
             }
         }
-        let census = &self.fleet.census;
-        let capacity = census.whole();
+        let fleet_stats = &self.fleet.fleet_stats;
+        let capacity = fleet_stats.whole();
         Outlook {
             tenants,
             cores: capacity.threads,
-            speed: capacity.speed * census.usual_threads as f64,
-            idle_share: census.idle_share,
+            speed: capacity.speed * fleet_stats.usual_threads as f64,
+            idle_share: fleet_stats.idle_share,
         }
     }
 
@@ -112,7 +112,7 @@ impl Scheduler {
     fn core_time(&self, run: &Run, barrier: usize) -> Time {
         let estimate = run.workload.steps[barrier].estimate;
         let most = (estimate as f64 * self.tuning.acceptable.slowness) as Time;
-        let threads = self.fleet.census.usual_threads.max(1);
+        let threads = self.fleet.fleet_stats.usual_threads.max(1);
         self.measured(run, barrier).map_or(estimate, |usual| most.min(usual * threads))
     }
 

@@ -159,8 +159,9 @@ impl Scheduler {
             if cut.is_in_rota {
                 self.rota.cuts.push_back(id);
                 let (chunks, is_idle) = (cut.keys.chunks.len(), self.runs.is_empty());
-                let census = &self.fleet.census;
-                let stocks = is_idle && census.pool_size(chunks) < census.pool_size(EVERYBODY);
+                let fleet_stats = &self.fleet.fleet_stats;
+                let stocks =
+                    is_idle && fleet_stats.pool_size(chunks) < fleet_stats.pool_size(EVERYBODY);
                 free -= self.prefetch_cut(id, if stocks { EVERYBODY } else { chunks }, free);
             }
         }
@@ -190,7 +191,7 @@ impl Scheduler {
     /// Gives at most so many orders to the pool for a run of this `size`, and returns how many.
     fn prefetch_cut(&mut self, id: Digest, size: usize, most: usize) -> usize {
         let (cut, cuts) = (&self.cuts[&id], self.rota.cuts.len());
-        let (chunks, workers) = (cut.keys.chunks.len(), self.fleet.census.pool_size(size));
+        let (chunks, workers) = (cut.keys.chunks.len(), self.fleet.fleet_stats.pool_size(size));
         let (mut copies, held) = self.copies(cut, workers);
         let is_quiet = cuts > CUTS && self.now > cut.used + LULL;
         let usual = self.tuning.key_copies;

@@ -84,7 +84,7 @@ impl Scheduler {
 
     /// Gives a reserved turn to each run that its tenant's share covers.
     pub(crate) fn reserve_turns(&mut self) {
-        let (supply, speed) = (self.reserve.supply, self.fleet.census.whole().speed);
+        let (supply, speed) = (self.reserve.supply, self.fleet.fleet_stats.whole().speed);
         let by = |period: Time| supply + (period as f64 * speed) as Time;
         while let Some(&(paid_at, tenant)) = self.reserve.claims.first()
             && (paid_at <= supply

@@ -76,7 +76,7 @@ impl Scheduler {
 
     /// In a full fleet, more keys would not help. But workers who wait for a slow store only seem busy.
     fn is_crowded(&self, run: &Run, worker: &Worker) -> bool {
-        (self.fleet.census.idle_share > AMPLY_IDLE || self.spent(0) >= FOR_WARMING)
+        (self.fleet.fleet_stats.idle_share > AMPLY_IDLE || self.spent(0) >= FOR_WARMING)
             && worker.ahead_of(run.turn.end).map(|owed| owed.work).sum::<Time>() > CROWDED
     }
 }

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use crate::records::{Due, Shelf, Shelved};
+use crate::records::{ArchiveBatch, BatchContents, Due};
 
 /// No shelf goes out of turn while so many are on their way.
 const AT_ONCE: usize = 4;
@@ -19,15 +19,15 @@ enum Series {
     Receipts,
 }
 
-impl From<&Shelved> for Series {
-    fn from(shelved: &Shelved) -> Self {
-        match shelved {
-            Shelved::Circuits { tenant, .. }
-            | Shelved::Generations { tenant, .. }
-            | Shelved::Batches { tenant, .. }
-            | Shelved::Withdrawn { tenant, .. } => Self::Tenant(tenant.clone()),
-            Shelved::Verdicts { .. } => Self::Verdicts,
-            Shelved::Receipts { .. } => Self::Receipts,
+impl From<&BatchContents> for Series {
+    fn from(contents: &BatchContents) -> Self {
+        match contents {
+            BatchContents::Circuits { tenant, .. }
+            | BatchContents::Generations { tenant, .. }
+            | BatchContents::Batches { tenant, .. }
+            | BatchContents::Withdrawn { tenant, .. } => Self::Tenant(tenant.clone()),
+            BatchContents::Verdicts { .. } => Self::Verdicts,
+            BatchContents::Receipts { .. } => Self::Receipts,
         }
     }
 }
@@ -40,7 +40,7 @@ pub struct Archiving {
     failing: BTreeSet<Series>,
     /// Nothing goes out of turn until the archive has taken a shelf in this term.
     has_worked: bool,
-    given_up: Vec<Shelved>,
+    given_up: Vec<BatchContents>,
 }
 
 impl Archiving {
@@ -49,34 +49,36 @@ impl Archiving {
         if self.last_turn.as_ref().is_some_and(|it| self.on_their_way.contains(it)) {
             return None;
         }
-        let mut due = due.filter(|shelf| self.may_go(shelf));
-        let is_next = |shelf: &Due| self.last_turn < Some((&shelf.shelved).into());
+        let mut due = due.filter(|archive_batch| self.may_go(archive_batch));
+        let is_next = |archive_batch: &Due| self.last_turn < Some((&archive_batch.contents).into());
         let first = due.next()?;
-        let shelf = if is_next(&first) { first } else { due.find(is_next).unwrap_or(first) };
+        let archive_batch =
+            if is_next(&first) { first } else { due.find(is_next).unwrap_or(first) };
         drop(due);
-        self.last_turn = Some((&shelf.shelved).into());
+        self.last_turn = Some((&archive_batch.contents).into());
         self.on_their_way.extend(self.last_turn.clone());
-        Some(shelf)
+        Some(archive_batch)
     }
 
     /// The full shelves that there is room for. Receipts come first, since every tenant waits for those.
     pub fn out_of_turn(&mut self, due: impl Iterator<Item = Due>) -> Vec<Due> {
         let room =
             if self.has_worked { AT_ONCE.saturating_sub(self.on_their_way.len()) } else { 0 };
-        let is_urgent = |shelf: &Due| {
-            shelf.records >= Shelf::FULL
-                && self.may_go(shelf)
-                && !self.failing.contains(&(&shelf.shelved).into())
+        let is_urgent = |archive_batch: &Due| {
+            archive_batch.records >= ArchiveBatch::FULL
+                && self.may_go(archive_batch)
+                && !self.failing.contains(&(&archive_batch.contents).into())
         };
         let full = Vec::from_iter(due.filter(is_urgent));
         let full = Vec::from_iter(full.into_iter().rev().take(room));
-        self.on_their_way.extend(full.iter().map(|shelf| Series::from(&shelf.shelved)));
+        self.on_their_way
+            .extend(full.iter().map(|archive_batch| Series::from(&archive_batch.contents)));
         full
     }
 
     /// A shelf has arrived, or failed.
-    pub fn ended(&mut self, shelved: &Shelved, has_arrived: bool) {
-        let series = Series::from(shelved);
+    pub fn ended(&mut self, contents: &BatchContents, has_arrived: bool) {
+        let series = Series::from(contents);
         self.on_their_way.remove(&series);
         self.has_worked |= has_arrived;
         match has_arrived {
@@ -86,11 +88,11 @@ impl Archiving {
     }
 
     /// These records are not tried again in this term.
-    pub fn give_up(&mut self, shelved: Shelved) {
-        self.given_up.push(shelved);
+    pub fn give_up(&mut self, contents: BatchContents) {
+        self.given_up.push(contents);
     }
 
-    fn may_go(&self, Due { shelved, .. }: &Due) -> bool {
-        !self.given_up.contains(shelved) && !self.on_their_way.contains(&shelved.into())
+    fn may_go(&self, Due { contents, .. }: &Due) -> bool {
+        !self.given_up.contains(contents) && !self.on_their_way.contains(&contents.into())
     }
 }

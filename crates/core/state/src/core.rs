@@ -36,8 +36,8 @@ use crate::{
     lots::{self, Lots},
     panics::{Handling, Panic},
     proving::{self, Next, Proving, Rules, Task},
-    records::{Convict, Due, Records, Shelf, Shelved, key, put},
-    setback::Setback,
+    records::{ArchiveBatch, BatchContents, Convict, Due, Records, key, put},
+    task_error::TaskError,
     time::{MILLISECOND, Time},
     trail::Trail,
 };
@@ -73,7 +73,7 @@ pub enum Action {
     /// Run this, and pass the result to [`Proving::finished`].
     Run(Task),
     /// Put these in the archive, and then call [`Core::archived`].
-    Archive(Shelf),
+    Archive(ArchiveBatch),
     /// One of this tenant's jobs changed its state.
     Changed(String),
     /// The lot with this digest is over. Its reply has not been examined.
@@ -83,7 +83,7 @@ pub enum Action {
 /// The folders of the blob store that are in use. An id that is missing here, but had a folder
 /// before this was asked for, will never be in use again.
 #[derive(Default)]
-pub struct Keep {
+pub struct GcRoots {
     /// Those that hold a witness or a calculator.
     pub uploads: BTreeSet<Id>,
     /// Those that hold a run's replies.
@@ -92,7 +92,7 @@ pub struct Keep {
     pub is_doubtful: bool,
 }
 
-impl Keep {
+impl GcRoots {
     /// What the jobs and runs of these records need. An open upload is not acknowledged.
     pub fn of_jobs(records: &Records) -> Self {
         Self {
@@ -170,7 +170,7 @@ impl Core {
             match core.proving.has_struck_out(run) {
                 true => core
                     .ledger
-                    .fail(run, Setback::Bug("leader after leader panicked".into()).failure()),
+                    .fail(run, TaskError::Bug("leader after leader panicked".into()).failure()),
                 false => core.ledger.hand_over(run),
             }
         }
@@ -361,66 +361,72 @@ impl Core {
     fn archive(&mut self) {
         let recent = self.ledger.limits().recent_batches;
         let due = || {
-            let verdicts = self.proving.verdict_shelf();
+            let verdicts = self.proving.verdicts_to_archive();
             let verdicts =
-                verdicts.map(|it| Due { records: it.records.len(), shelved: it.shelved });
+                verdicts.map(|it| Due { records: it.records.len(), contents: it.contents });
             self.ledger.due_shelves().chain(verdicts).chain(self.proving.due_receipts(recent))
         };
         let in_turn = self.archiving.next_in_turn(due());
-        for Due { shelved, .. } in in_turn.into_iter().chain(self.archiving.out_of_turn(due())) {
-            let records = match &shelved {
-                Shelved::Circuits { tenant, ids } => self.ledger.circuit_records(tenant, ids),
-                Shelved::Generations { tenant, last } => {
+        for Due { contents, .. } in in_turn.into_iter().chain(self.archiving.out_of_turn(due())) {
+            let records = match &contents {
+                BatchContents::Circuits { tenant, ids } => self.ledger.circuit_records(tenant, ids),
+                BatchContents::Generations { tenant, last } => {
                     self.ledger.generation_records(tenant, *last)
                 }
-                Shelved::Batches { tenant, end, .. } => self.ledger.batch_records(tenant, *end),
-                Shelved::Withdrawn { tenant, places, .. } => {
+                BatchContents::Batches { tenant, end, .. } => {
+                    self.ledger.batch_records(tenant, *end)
+                }
+                BatchContents::Withdrawn { tenant, places, .. } => {
                     self.ledger.withdrawn_records(tenant, places)
                 }
-                Shelved::Receipts { end } => self.proving.receipt_records(*end),
-                Shelved::Verdicts { .. } => {
-                    self.proving.verdict_shelf().expect("it is due").records
+                BatchContents::Receipts { end } => self.proving.receipt_records(*end),
+                BatchContents::Verdicts { .. } => {
+                    self.proving.verdicts_to_archive().expect("it is due").records
                 }
             };
-            self.effects.once_durable(Action::Archive(Shelf { shelved, records }));
+            self.effects.once_durable(Action::Archive(ArchiveBatch { contents, records }));
         }
         self.route();
     }
 
     /// After an error they are archived again, unless it was a panic, which would only come again.
-    pub fn archived(&mut self, shelved: Shelved, outcome: anyhow::Result<()>) {
-        self.archiving.ended(&shelved, outcome.is_ok());
-        match (shelved, outcome) {
-            (Shelved::Circuits { tenant, ids }, Ok(())) => {
+    pub fn archived(&mut self, contents: BatchContents, outcome: anyhow::Result<()>) {
+        self.archiving.ended(&contents, outcome.is_ok());
+        match (contents, outcome) {
+            (BatchContents::Circuits { tenant, ids }, Ok(())) => {
                 self.ledger(|l| l.circuits_archived(&tenant, &ids));
                 // Each term begins with these, and even a short one should get further.
                 self.archive();
             }
-            (Shelved::Generations { tenant, last }, Ok(())) => {
+            (BatchContents::Generations { tenant, last }, Ok(())) => {
                 self.ledger(|l| l.generations_archived(&tenant, last));
             }
             // After a rewind these numbers may be those of other jobs.
-            (Shelved::Batches { tenant, lineage, end }, Ok(())) => {
+            (BatchContents::Batches { tenant, lineage, end }, Ok(())) => {
                 if lineage.current() == self.ledger.lineage(&tenant).current() {
                     self.ledger(|l| l.archived(&tenant, end));
                 }
             }
-            (Shelved::Withdrawn { tenant, places, .. }, Ok(())) => {
+            (BatchContents::Withdrawn { tenant, places, .. }, Ok(())) => {
                 self.ledger(|l| l.withdrawn_archived(&tenant, &places));
             }
-            (Shelved::Receipts { end }, Ok(())) => self.proving(|proving| proving.archived(end)),
-            (Shelved::Verdicts { page }, Ok(())) => self.proving(|it| it.verdicts_archived(page)),
-            (shelved, Err(error)) if error.is::<Panic>() => {
-                tracing::error!("{shelved:?} stay out of the archive for this term: {error:#}");
-                self.archiving.give_up(shelved);
+            (BatchContents::Receipts { end }, Ok(())) => {
+                self.proving(|proving| proving.archived(end))
+            }
+            (BatchContents::Verdicts { page }, Ok(())) => {
+                self.proving(|it| it.verdicts_archived(page))
+            }
+            (contents, Err(error)) if error.is::<Panic>() => {
+                tracing::error!("{contents:?} stay out of the archive for this term: {error:#}");
+                self.archiving.give_up(contents);
             }
             (_, Err(error)) => tracing::warn!("cannot archive: {error:#}"),
         }
     }
 
     /// What the collector must spare.
-    pub fn keep(&self) -> Keep {
-        Keep {
+    pub fn keep(&self) -> GcRoots {
+        GcRoots {
             uploads: self.proving.uploads_in_use().chain(self.ledger.uploads_in_use()).collect(),
             journals: self.proving.journals(),
             is_doubtful: self.unreadable_may_name_blobs,

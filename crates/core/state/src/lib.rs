@@ -16,7 +16,7 @@ pub mod panics;
 pub mod proofs;
 pub mod proving;
 pub mod records;
-pub mod setback;
 pub mod spec;
+pub mod task_error;
 pub mod time;
 mod trail;

@@ -242,16 +242,16 @@ pub enum Lookup<T> {
 }
 
 /// Final records that move to the archive together.
-pub struct Shelf {
+pub struct ArchiveBatch {
     /// Which they are.
-    pub shelved: Shelved,
+    pub contents: BatchContents,
     /// Each key with its value.
     pub records: Vec<(String, Vec<u8>)>,
 }
 
 /// Which records a shelf has.
 #[derive(Debug, PartialEq, Eq)]
-pub enum Shelved {
+pub enum BatchContents {
     /// A tenant's registrations of these circuits. They stay in the metadata store as well.
     #[allow(missing_docs, reason = "the fields are named")]
     Circuits { tenant: String, ids: Vec<Digest> },
@@ -275,12 +275,12 @@ pub enum Shelved {
 /// A shelf that could go now. Its records are encoded only if it does.
 pub struct Due {
     /// Which they are.
-    pub shelved: Shelved,
+    pub contents: BatchContents,
     /// How many.
     pub records: usize,
 }
 
-impl Shelf {
+impl ArchiveBatch {
     /// One with so many records does not wait for its turn.
     pub const FULL: usize = 32;
     /// The most batches or receipts that one has. A shelf waits for a tick, a commit and a mark,

@@ -202,13 +202,13 @@ impl Drop for Taping {
 }
 
 fn in_background(work: impl FnOnce() + Send + 'static) -> io::Result<()> {
-    let humbly = || {
+    let spawn_low_priority = || {
         // Elsewhere it would apply to the whole process. A child inherits it.
         #[cfg(target_os = "linux")]
         let _ = rustix::process::nice(19);
         work();
     };
-    std::thread::Builder::new().name("tracer".into()).spawn(humbly).map(drop)
+    std::thread::Builder::new().name("tracer".into()).spawn(spawn_low_priority).map(drop)
 }
 
 impl Tape {

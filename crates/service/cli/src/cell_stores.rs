@@ -7,7 +7,7 @@ use futures::future::try_join_all;
 use shardproof_coordinator::backup;
 use shardproof_coordinator::cells::{Site, StoreSite, seen_marks_file};
 use shardproof_protocol::{Id, api::MAX_CELLS};
-use shardproof_store::{Blobs, CELLS, SeenMarks, StoreConfig};
+use shardproof_store::{Blobs, CELLS, HighWaterMark, StoreConfig};
 
 /// The stores of a whole service.
 pub struct CellStores {
@@ -21,7 +21,7 @@ pub struct Cell {
     pub number: u32,
     pub stores: StoreConfig,
     /// What a coordinator on this machine remembers of them.
-    pub seen: SeenMarks,
+    pub seen: HighWaterMark,
     /// Its part of the backup, if that has one.
     pub backup: Option<Blobs>,
 }
@@ -127,7 +127,7 @@ impl CellStores {
 
     fn open(&self, number: u32, seen_marks: &Path) -> Result<Cell> {
         let stores = self.site.stores.of_cell(number)?;
-        let seen = SeenMarks::load(seen_marks, &stores.bucket_address());
+        let seen = HighWaterMark::load(seen_marks, &stores.bucket_address());
         Ok(Cell { number, stores, seen, backup: self.backup_of(number)? })
     }
 

@@ -16,7 +16,7 @@ use shardproof_verifier::{Fr, format_public};
 use crate::batch::{Batch, Calculated, MISTAPED};
 use crate::{Client, Error, Slicing, SubmitOptions, Submitted};
 
-type Progress = Arc<dyn Fn() + Send + Sync>;
+type OnProgress = Arc<dyn Fn() + Send + Sync>;
 
 impl Client {
     /// Gives a registered circuit the .wasm file of `circom --wasm`, in place of any that it has.
@@ -121,7 +121,7 @@ impl Client {
         circuit: Digest,
         place: (u64, u64),
         key: Arc<CutKey>,
-        (calculator, inputs, progress): (&OwnCalculator, Arc<[Input]>, Progress),
+        (calculator, inputs, progress): (&OwnCalculator, Arc<[Input]>, OnProgress),
         options: SubmitOptions,
     ) -> Result<Submitted, Error> {
         let once = async |progress| {
@@ -170,7 +170,7 @@ async fn calculate(
     key: &CutKey,
     calculator: OwnCalculator,
     inputs: Arc<[Input]>,
-    progress: Progress,
+    progress: OnProgress,
 ) -> Result<Batch, Error> {
     let (digest, count) = (Input::digest(calculator.digest, &inputs), inputs.len() as _);
     let (cores, interest) = (std::thread::available_parallelism(), Interest::default());

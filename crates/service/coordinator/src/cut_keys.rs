@@ -9,7 +9,7 @@ use futures::{StreamExt, stream};
 use shardproof_digest::Digest;
 use shardproof_prover::CutKey;
 
-use crate::Workshop;
+use crate::Resources;
 use crate::ledger::Ledger;
 use crate::proofs::Proved;
 use crate::records::{JobRecord, LedgerRecords, Statement, Stored};
@@ -40,7 +40,10 @@ pub struct Found {
 }
 
 /// Those that were read in good time, and those to go on reading. `records` learns which are unread.
-pub async fn read_all(shop: &Workshop, records: &mut LedgerRecords) -> (Vec<Found>, Vec<Wanted>) {
+pub async fn read_all(
+    resources: &Resources,
+    records: &mut LedgerRecords,
+) -> (Vec<Found>, Vec<Wanted>) {
     let mut all = BTreeMap::new();
     for (name, tenant) in &records.tenants {
         for (&circuit, cut) in
@@ -60,7 +63,7 @@ pub async fn read_all(shop: &Workshop, records: &mut LedgerRecords) -> (Vec<Foun
             }
         }
     }
-    let reads = Vec::from_iter(all.values().map(|wanted| wanted.read(shop)));
+    let reads = Vec::from_iter(all.values().map(|wanted| wanted.read(resources)));
     let reads = stream::iter(reads).buffer_unordered(READS_AT_ONCE);
     let reads: Vec<_> = reads.take_until(tokio::time::sleep(PATIENCE)).collect().await;
     let found = Vec::from_iter(reads.into_iter().flatten());
@@ -76,12 +79,12 @@ impl Wanted {
     }
 
     /// Returns once the key has been read, or is known to be lost.
-    pub async fn insist(&self, shop: &Workshop) -> Found {
+    pub async fn insist(&self, resources: &Resources) -> Found {
         if self.was_lost {
             tokio::time::sleep(AFTER_A_LOSS).await;
         }
         loop {
-            match self.read(shop).await {
+            match self.read(resources).await {
                 Ok(found) => return found,
                 Err(error) => {
                     tracing::error!(cut = %self.cut, "a cut key cannot be read yet: {error:#}")
@@ -91,16 +94,16 @@ impl Wanted {
         }
     }
 
-    async fn read(&self, shop: &Workshop) -> anyhow::Result<Found> {
+    async fn read(&self, resources: &Resources) -> anyhow::Result<Found> {
         let (cut, mut unshared) = (self.cut, Vec::new());
-        let bytes = read_cut_key(shop, cut).await?;
+        let bytes = read_cut_key(resources, cut).await?;
         let Some(key) = bytes.and_then(|bytes| CutKey::from_bytes(&bytes).ok().map(Arc::new))
         else {
             tracing::error!(%cut, "a circuit's key is missing from the blob store, or damaged");
             return Ok(Found { cut, key: None, unshared });
         };
         for (tenant, statement, proofs) in &self.twins {
-            let proved = find_proof(shop, &key, *statement, proofs).await?;
+            let proved = find_proof(resources, &key, *statement, proofs).await?;
             unshared.extend(proved.map(|proved| (tenant.clone(), proved)));
         }
         Ok(Found { cut, key: Some(key), unshared })

@@ -13,20 +13,21 @@ use shardproof_digest::Digest;
 use shardproof_protocol::{Bundle, Evidence};
 use shardproof_store::{Blobs, Error, copy_key};
 
-use crate::{Workshop, keys};
+use crate::{Resources, keys};
 
 /// Returns the bundle's digest, once it can be assembled from what is durable.
-pub(crate) async fn file(shop: &Workshop, evidence: Evidence) -> Result<Digest, Error> {
+pub(crate) async fn file(resources: &Resources, evidence: Evidence) -> Result<Digest, Error> {
     let whole = Bytes::from(evidence.to_bytes());
     drop(evidence);
-    file_bundle(shop, whole).await
+    file_bundle(resources, whole).await
 }
 
 /// The same for an encoded bundle of either kind.
-pub(crate) async fn file_bundle(shop: &Workshop, whole: Bytes) -> Result<Digest, Error> {
+pub(crate) async fn file_bundle(resources: &Resources, whole: Bytes) -> Result<Digest, Error> {
     let digest = Digest::of(&whole);
     let (names, copies) = (names(digest), copies(whole));
-    try_join_all(names.iter().zip(copies).map(|(name, copy)| shop.blobs.put(name, copy))).await?;
+    try_join_all(names.iter().zip(copies).map(|(name, copy)| resources.blobs.put(name, copy)))
+        .await?;
     Ok(digest)
 }
 
@@ -43,15 +44,15 @@ pub(crate) fn names(digest: Digest) -> [String; 2] {
 }
 
 /// The very bytes that have this digest. A damaged first copy is mended from the second.
-pub async fn assemble(shop: &Workshop, digest: Digest) -> anyhow::Result<Bytes> {
+pub async fn assemble(resources: &Resources, digest: Digest) -> anyhow::Result<Bytes> {
     let [first, second] = names(digest);
-    let hurried = [&shop.blobs, &shop.key_blobs].map(Blobs::impatient);
+    let hurried = [&resources.blobs, &resources.key_blobs].map(Blobs::fail_fast);
     let failure = match read(&hurried[0], &hurried[1], &first, digest).await {
         Ok(whole) => return Ok(whole),
         Err(failure) => failure,
     };
     // Both at once, since each may take long to be found damaged.
-    let patiently = |name| Box::pin(read(&shop.blobs, &shop.key_blobs, name, digest));
+    let patiently = |name| Box::pin(read(&resources.blobs, &resources.key_blobs, name, digest));
     let again = Box::pin(async {
         let is_loss = failure.downcast_ref().is_some_and(Error::is_loss);
         if is_loss { Err(failure) } else { patiently(&first).await }
@@ -63,15 +64,15 @@ pub async fn assemble(shop: &Workshop, digest: Digest) -> anyhow::Result<Bytes> 
         Either::Right((Err(_), first)) => return first.await,
     };
     let [filed, whole] = copies(whole);
-    let mended = shop.blobs.ensure(&first, filed).await.is_ok();
+    let mended = resources.blobs.ensure(&first, filed).await.is_ok();
     tracing::warn!(mended, "the blob {first} or a key that it names is lost, so its copy was read");
     Ok(whole)
 }
 
 /// Whether this failure to read a bundle is a loss that the operator has accepted.
-pub async fn is_given_up(shop: &Workshop, digest: Digest, failure: &anyhow::Error) -> bool {
+pub async fn is_given_up(resources: &Resources, digest: Digest, failure: &anyhow::Error) -> bool {
     failure.downcast_ref().is_some_and(Error::needs_mending)
-        && shop.blobs.is_given_up(&keys::evidence(digest)).await
+        && resources.blobs.is_given_up(&keys::evidence(digest)).await
 }
 
 /// Both copies as they should be, if either in `blobs` gives the bundle with the keys in `key_blobs`.
@@ -138,7 +139,7 @@ impl NamedKeys {
 
 /// Gives the first copy its keys, from the second. A backup has no other keys of a retired circuit.
 pub(crate) async fn unpack_keys(blobs: &Blobs, digest: Digest) -> anyhow::Result<()> {
-    let (whole, mut bundle) = match filed(&blobs.hasty(), &names(digest)[1]).await {
+    let (whole, mut bundle) = match filed(&blobs.allow_missing(), &names(digest)[1]).await {
         Err(error) if error.downcast_ref().is_some_and(Error::needs_mending) => return Ok(()),
         read => read?,
     };
@@ -151,15 +152,15 @@ pub(crate) async fn unpack_keys(blobs: &Blobs, digest: Digest) -> anyhow::Result
 }
 
 /// The size of the bundle, which the second copy has. Without that, the first has the rest.
-pub async fn size(shop: &Workshop, digest: Digest) -> anyhow::Result<u64> {
+pub async fn size(resources: &Resources, digest: Digest) -> anyhow::Result<u64> {
     let [first, second] = names(digest);
-    if let Ok(size) = shop.blobs.impatient().size(&second).await {
+    if let Ok(size) = resources.blobs.fail_fast().size(&second).await {
         return Ok(size);
     }
-    let (blob, mut bundle) = filed(&shop.blobs, &first).await?;
+    let (blob, mut bundle) = filed(&resources.blobs, &first).await?;
     let mut bytes = blob.len() as u64;
     for (key, _) in bundle.keys() {
-        bytes += shop.blobs.size(&keys::key(key)).await.with_context(|| lacks_key(digest))?;
+        bytes += resources.blobs.size(&keys::key(key)).await.with_context(|| lacks_key(digest))?;
     }
     Ok(bytes)
 }
@@ -204,7 +205,7 @@ mod tests {
     use super::*;
 
     /// A store with a chunk's keys, and the evidence of a lie about that chunk.
-    async fn lie(query: Query) -> (Workshop, Evidence) {
+    async fn lie(query: Query) -> (Resources, Evidence) {
         let cut = Fixture::generated(Kind::Random, 256, 0, 8);
         let [shard, basis, slice] =
             [&cut.shards, &cut.bases, &cut.slices].map(|all| Bytes::from(all[0].clone()));
@@ -221,76 +222,79 @@ mod tests {
         let held = [shard, basis, slice].map(|bytes| (Digest::of(&bytes), bytes));
         let mut judge = Judge::new(&request, held).unwrap();
         let (_, evidence) = judge.convict(&request, &reply).unwrap().unwrap();
-        (Workshop::new(blobs.clone(), blobs, liar), evidence)
+        (Resources::new(blobs.clone(), blobs, liar), evidence)
     }
 
     #[tokio::test]
     async fn a_bundle_is_filed_without_its_keys_and_comes_back_whole() {
         let wiring = Wiring { beta: Fr::from(2), gamma: Fr::from(3), delta: Fr::from(4) };
         for query in [Query::Wires, Query::Table { wiring, r: vec![Fr::from(5); 7] }] {
-            let (shop, whole) = lie(query).await;
+            let (resources, whole) = lie(query).await;
             let (bundle, slice_bytes) =
                 (whole.to_bytes(), whole.inputs.last().unwrap().len() as u64);
-            let digest = file(&shop, whole).await.unwrap();
-            let stored = shop.blobs.size(&keys::evidence(digest)).await.unwrap();
+            let digest = file(&resources, whole).await.unwrap();
+            let stored = resources.blobs.size(&keys::evidence(digest)).await.unwrap();
             assert!(stored < slice_bytes + 1000, "{stored} of {} bytes", bundle.len());
-            assert_eq!(size(&shop, digest).await.unwrap(), bundle.len() as u64);
-            assert_eq!(assemble(&shop, digest).await.unwrap(), bundle);
+            assert_eq!(size(&resources, digest).await.unwrap(), bundle.len() as u64);
+            assert_eq!(assemble(&resources, digest).await.unwrap(), bundle);
         }
     }
 
     #[tokio::test]
     async fn a_bit_that_flips_anywhere_in_either_copy_loses_no_evidence() {
-        let (shop, whole) = lie(Query::Wires).await;
-        let (bundle, digest) = (whole.to_bytes(), file(&shop, whole).await.unwrap());
+        let (resources, whole) = lie(Query::Wires).await;
+        let (bundle, digest) = (whole.to_bytes(), file(&resources, whole).await.unwrap());
         let [first, second] = names(digest);
-        let sound = shop.blobs.get_if(&first, |_| true).await.unwrap();
+        let sound = resources.blobs.get_if(&first, |_| true).await.unwrap();
         for (name, at) in (0..sound.len()).step_by(37).map(|at| (&first, at)).chain([(&second, 9)])
         {
             let mut flipped = sound.to_vec();
             flipped[at] ^= 1;
-            shop.blobs.put(name, flipped.into()).await.unwrap();
-            size(&shop, digest).await.unwrap();
-            assert_eq!(assemble(&shop, digest).await.unwrap(), bundle);
-            assert_eq!(shop.blobs.get_if(&first, |_| true).await.unwrap(), sound);
+            resources.blobs.put(name, flipped.into()).await.unwrap();
+            size(&resources, digest).await.unwrap();
+            assert_eq!(assemble(&resources, digest).await.unwrap(), bundle);
+            assert_eq!(resources.blobs.get_if(&first, |_| true).await.unwrap(), sound);
         }
     }
 
     #[tokio::test]
     async fn nor_does_the_loss_of_any_one_blob() {
-        let (shop, whole) = lie(Query::Wires).await;
-        let (bundle, digest) = (whole.to_bytes(), file(&shop, whole).await.unwrap());
-        let all = shop.blobs.list("").await.unwrap();
+        let (resources, whole) = lie(Query::Wires).await;
+        let (bundle, digest) = (whole.to_bytes(), file(&resources, whole).await.unwrap());
+        let all = resources.blobs.list("").await.unwrap();
         assert_eq!(all.len(), 4, "two copies, a shard and a basis");
         for lost in &all {
             let blobs = Blobs::in_memory();
             for name in all.iter().filter(|name| *name != lost) {
-                blobs.put(name, shop.blobs.get_if(name, |_| true).await.unwrap()).await.unwrap();
+                blobs
+                    .put(name, resources.blobs.get_if(name, |_| true).await.unwrap())
+                    .await
+                    .unwrap();
             }
-            let shop = Workshop::new(blobs.clone(), blobs, shop.identity.clone());
-            assert_eq!(size(&shop, digest).await.unwrap(), bundle.len() as u64, "{lost}");
-            assert_eq!(assemble(&shop, digest).await.unwrap(), bundle, "{lost}");
+            let resources = Resources::new(blobs.clone(), blobs, resources.identity.clone());
+            assert_eq!(size(&resources, digest).await.unwrap(), bundle.len() as u64, "{lost}");
+            assert_eq!(assemble(&resources, digest).await.unwrap(), bundle, "{lost}");
         }
     }
 
     #[tokio::test]
     async fn a_bundle_that_was_filed_once_gets_its_second_copy() {
-        let (shop, whole) = lie(Query::Wires).await;
+        let (resources, whole) = lie(Query::Wires).await;
         let (bundle, digest) = (whole.to_bytes(), Digest::of(&whole.to_bytes()));
-        shop.blobs.put(&keys::evidence(digest), bundle.clone().into()).await.unwrap();
-        copy_singles(&shop.blobs).await.unwrap();
-        shop.blobs.put(&keys::evidence(digest), "damaged".into()).await.unwrap();
-        assert_eq!(assemble(&shop, digest).await.unwrap(), bundle);
+        resources.blobs.put(&keys::evidence(digest), bundle.clone().into()).await.unwrap();
+        copy_singles(&resources.blobs).await.unwrap();
+        resources.blobs.put(&keys::evidence(digest), "damaged".into()).await.unwrap();
+        assert_eq!(assemble(&resources, digest).await.unwrap(), bundle);
     }
 
     #[tokio::test]
     async fn a_bundle_that_was_stored_whole_is_served_and_a_damaged_one_is_not() {
-        let (shop, whole) = lie(Query::Wires).await;
+        let (resources, whole) = lie(Query::Wires).await;
         let damaged = Evidence { answer: "rubbish".into(), ..whole.clone() };
         let digest = Digest::of(&whole.to_bytes());
         for (stored, served) in [(whole, true), (damaged, false)] {
-            shop.blobs.put(&keys::evidence(digest), stored.to_bytes().into()).await.unwrap();
-            assert_eq!(assemble(&shop, digest).await.is_ok(), served);
+            resources.blobs.put(&keys::evidence(digest), stored.to_bytes().into()).await.unwrap();
+            assert_eq!(assemble(&resources, digest).await.is_ok(), served);
         }
     }
 }

@@ -22,13 +22,13 @@ pub struct History {
     blobs: Blobs,
     archive: Archive,
     /// `None` if each write is made at once.
-    held: Option<Mutex<Held>>,
+    held: Option<Mutex<PendingWrites>>,
     /// That of the backup, from which held records are read again.
     source: Option<Archive>,
 }
 
 #[derive(Default)]
-struct Held {
+struct PendingWrites {
     records: BTreeMap<String, Entry>,
     cuts: BTreeSet<String>,
 }
@@ -86,7 +86,8 @@ impl History {
 
     /// Makes the writes that were held back.
     pub async fn write_out(&self) -> Result<(), Error> {
-        let Held { records, cuts } = self.held().map(|mut it| take(&mut *it)).unwrap_or_default();
+        let PendingWrites { records, cuts } =
+            self.held().map(|mut it| take(&mut *it)).unwrap_or_default();
         let write = |(record, entry): (String, _)| async move { self.write(&record, entry).await };
         stream::iter(records).map(Ok).try_for_each_concurrent(AT_ONCE, write).await?;
         stream::iter(cuts).map(Ok).try_for_each_concurrent(AT_ONCE, |it| self.write_cut(it)).await
@@ -144,7 +145,7 @@ impl History {
         self.source.as_ref().expect("only a backup's records are copied").get(record).await
     }
 
-    fn held(&self) -> Option<MutexGuard<'_, Held>> {
+    fn held(&self) -> Option<MutexGuard<'_, PendingWrites>> {
         self.held.as_ref().map(|held| held.lock().expect("no holder panics"))
     }
 }

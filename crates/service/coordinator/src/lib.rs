@@ -24,20 +24,20 @@ mod memory_budget;
 mod node;
 pub mod opening;
 pub mod payroll;
+mod poison_jobs;
 pub mod registrations;
 pub mod reloading;
+mod resources;
 mod restore;
 mod shard_prefetch;
 pub mod sockets;
 pub mod sources;
 pub mod storing;
-mod strikes;
 mod tasks;
 mod verdict_pages;
-mod workshop;
 
 pub use shardproof_state::{
-    core, fleet, keys, ledger, needs, panics, proofs, proving, records, setback, spec, time,
+    core, fleet, keys, ledger, needs, panics, proofs, proving, records, spec, task_error, time,
 };
 
 pub use self::{
@@ -48,6 +48,6 @@ pub use self::{
     leader::{Committed, Leader, Marked, Opened, Session, Tab, Witness},
     node::Node,
     opening::worth,
+    resources::Resources,
     restore::{Prepared, Restore, Restored},
-    workshop::Workshop,
 };

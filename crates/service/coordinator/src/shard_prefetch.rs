@@ -6,7 +6,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use shardproof_prover::CutKey;
-use shardproof_store::{Blobs, SeenMarks};
+use shardproof_store::{Blobs, HighWaterMark};
 use tokio::time::{Instant, sleep};
 
 use crate::keys;
@@ -18,7 +18,7 @@ const IDLE_PERIOD: Duration = Duration::from_secs(60);
 const FETCHES_AT_ONCE: usize = 2;
 
 /// Runs for as long as it is polled.
-pub async fn prefetch(key_blobs: &Blobs, marks: &SeenMarks) -> ! {
+pub async fn prefetch(key_blobs: &Blobs, marks: &HighWaterMark) -> ! {
     let mut seen = BTreeSet::new();
     loop {
         if let Err(error) = prefetch_new(key_blobs, &mut seen).await {

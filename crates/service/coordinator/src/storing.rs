@@ -15,11 +15,11 @@ use shardproof_verifier::{Fr, VerifiedProof};
 use tokio::time::{sleep, timeout};
 
 use crate::{
-    Leader, Workshop, keys,
+    Leader, Resources, keys,
     proofs::Proved,
     records::{EntryRecord, Journal, ProofRecord, Statement, Stored, copy_of, decode},
-    setback::Setback,
     spec::RunSpec,
+    task_error::TaskError,
 };
 
 /// The longest that a leader who makes way waits for its bodies to be stored.
@@ -31,7 +31,7 @@ pub trait StoredValue: Sized {
     async fn save(blobs: &Blobs, folder: &str, value: &impl Serialize) -> Result<Self, Error>;
 
     /// Reads it, and checks a blob against its digest.
-    async fn load<T: DeserializeOwned>(&self, blobs: &Blobs) -> Result<T, Setback>;
+    async fn load<T: DeserializeOwned>(&self, blobs: &Blobs) -> Result<T, TaskError>;
 
     /// For a value that the caller can do without: `None` if it is lost.
     async fn salvage<T: DeserializeOwned>(&self, blobs: &Blobs) -> Result<Option<T>, Error>;
@@ -47,8 +47,8 @@ impl StoredValue for Stored {
         Ok(stored)
     }
 
-    async fn load<T: DeserializeOwned>(&self, blobs: &Blobs) -> Result<T, Setback> {
-        decode(&bytes(self, blobs).await?).map_err(Setback::lost)
+    async fn load<T: DeserializeOwned>(&self, blobs: &Blobs) -> Result<T, TaskError> {
+        decode(&bytes(self, blobs).await?).map_err(TaskError::lost)
     }
 
     async fn salvage<T: DeserializeOwned>(&self, blobs: &Blobs) -> Result<Option<T>, Error> {
@@ -76,7 +76,7 @@ async fn bytes(stored: &Stored, blobs: &Blobs) -> Result<Bytes, Error> {
 /// once if the listing agrees, and the next leader does not spend seconds on looking for it.
 async fn get_body(blobs: &Blobs, key: &str, digest: Digest) -> Result<Bytes, Error> {
     let folder = key.rsplit_once('/').map_or(key, |(folder, _)| folder);
-    match blobs.hasty().get(key, digest).await {
+    match blobs.allow_missing().get(key, digest).await {
         Err(Error::NotFound(_)) if blobs.list(folder).await?.iter().any(|it| it == key) => {
             blobs.get(key, digest).await
         }
@@ -181,17 +181,17 @@ pub(crate) async fn store_bodies(leader: &Leader) {
 }
 
 pub(crate) async fn save_proof(
-    shop: &Workshop,
+    resources: &Resources,
     spec: &RunSpec,
     public: &[Fr],
     proof: &VerifiedProof,
-) -> Result<Proved, Setback> {
+) -> Result<Proved, TaskError> {
     let (record, saved) = Proved::once_saved(spec, public, proof);
     let folder = keys::proofs_of(&spec.job.tenant, spec.job.batch);
-    let proved = saved(save_proof_in(&shop.blobs, &folder, &record).await?);
+    let proved = saved(save_proof_in(&resources.blobs, &folder, &record).await?);
     let public = record.public.iter().map(|it| it.len() + size_of::<String>()).sum::<usize>();
     // A proof that is inline is held twice.
-    shop.fresh_proofs.keep(&spec.key, proved.clone(), 2 * (record.proof.len() + public));
+    resources.fresh_proofs.keep(&spec.key, proved.clone(), 2 * (record.proof.len() + public));
     Ok(proved)
 }
 
@@ -230,27 +230,27 @@ pub(crate) async fn mend_proof(blobs: &Blobs, lost: &Stored, other: &Proved) -> 
 
 /// Reads a proof and verifies it again. `key` must be that of the statement's circuit.
 pub async fn load_proof(
-    shop: &Workshop,
+    resources: &Resources,
     key: &Arc<CutKey>,
     statement: Statement,
     stored: &Stored,
-) -> Result<Proved, Setback> {
+) -> Result<Proved, TaskError> {
     let (key, stored) = (key.clone(), stored.clone());
-    let record = stored.load(&shop.blobs).await?;
+    let record = stored.load(&resources.blobs).await?;
     let check = move || Proved::verify(&key, statement, stored, record);
-    shop.compute(check).await?.map_err(Setback::lost)
+    resources.compute(check).await?.map_err(TaskError::lost)
 }
 
 /// The first of `candidates` that is a proof of the statement.
 pub async fn find_proof(
-    shop: &Workshop,
+    resources: &Resources,
     key: &Arc<CutKey>,
     statement: Statement,
     candidates: &[Stored],
-) -> Result<Option<Proved>, Setback> {
+) -> Result<Option<Proved>, TaskError> {
     for stored in candidates {
-        match load_proof(shop, key, statement, stored).await {
-            Err(error @ (Setback::Lost(_) | Setback::Bug(_))) => {
+        match load_proof(resources, key, statement, stored).await {
+            Err(error @ (TaskError::Lost(_) | TaskError::Bug(_))) => {
                 tracing::error!(statement = %statement.digest, "a stored proof is damaged: {error:#}");
             }
             proved => return proved.map(Some),

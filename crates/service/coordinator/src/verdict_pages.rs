@@ -12,7 +12,7 @@ use shardproof_store::Error;
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
-use crate::Workshop;
+use crate::Resources;
 use crate::core::Core;
 use crate::losses::given_up;
 use crate::records::{Verdicts, key, verdict_page_blob};
@@ -36,16 +36,16 @@ pub type Read = BoxFuture<'static, Page>;
 pub type Reads = FuturesUnordered<Read>;
 
 /// Adds the pages that are read in good time to `verdicts`, and returns the reads of the others.
-pub async fn read_all(shop: &Workshop, verdicts: &mut Verdicts) -> Reads {
+pub async fn read_all(resources: &Resources, verdicts: &mut Verdicts) -> Reads {
     verdicts.expect_pages();
     let turns = Arc::new(Semaphore::new(READS_AT_ONCE));
-    let begin = |&number: &u64| insist(shop.clone(), turns.clone(), number).boxed();
+    let begin = |&number: &u64| insist(resources.clone(), turns.clone(), number).boxed();
     let mut reads: Reads = verdicts.unread.iter().map(begin).collect();
     let mut lost = Vec::new();
     let all = async {
         while let Some(page) = reads.next().await {
             verdicts.page_read(page.number, &page.bytes, page.is_given_up);
-            lost.extend(page.again(shop));
+            lost.extend(page.again(resources));
         }
     };
     drop(timeout(PATIENCE, all).await);
@@ -53,10 +53,10 @@ pub async fn read_all(shop: &Workshop, verdicts: &mut Verdicts) -> Reads {
     reads
 }
 
-async fn insist(shop: Workshop, turns: Arc<Semaphore>, number: u64) -> Page {
+async fn insist(resources: Resources, turns: Arc<Semaphore>, number: u64) -> Page {
     loop {
         let turn = turns.acquire().await;
-        match read(&shop, number).await {
+        match read(&resources, number).await {
             Ok(page) => return page,
             Err(why) => tracing::error!("{} cannot be read yet: {why}", verdict_page_blob(number)),
         }
@@ -65,10 +65,10 @@ async fn insist(shop: Workshop, turns: Arc<Semaphore>, number: u64) -> Page {
     }
 }
 
-async fn read(shop: &Workshop, number: u64) -> Result<Page, Error> {
-    let read = shop.archive.get(&key::verdict_page(number)).await;
+async fn read(resources: &Resources, number: u64) -> Result<Page, Error> {
+    let read = resources.archive.get(&key::verdict_page(number)).await;
     let is_given_up = read.as_ref().is_err_and(Error::needs_mending)
-        && given_up(&shop.blobs).await?.contains(&verdict_page_blob(number));
+        && given_up(&resources.blobs).await?.contains(&verdict_page_blob(number));
     let bytes = match read {
         Err(error) if error.is_loss() || is_given_up => Vec::new(),
         bytes => bytes?,
@@ -78,8 +78,8 @@ async fn read(shop: &Workshop, number: u64) -> Result<Page, Error> {
 
 impl Page {
     /// The next read of a page that is lost, since it may come back.
-    pub fn again(&self, shop: &Workshop) -> Option<Read> {
-        let read = insist(shop.clone(), Arc::new(Semaphore::new(1)), self.number);
+    pub fn again(&self, resources: &Resources) -> Option<Read> {
+        let read = insist(resources.clone(), Arc::new(Semaphore::new(1)), self.number);
         let is_missed = self.bytes.is_empty() && !self.is_given_up;
         is_missed.then(|| sleep(AFTER_A_LOSS).then(|()| read).boxed())
     }

@@ -10,7 +10,7 @@ use shardproof_digest::Digest;
 use shardproof_lab::rogue::{Behaviour, Control, Event, Log, Pact, Rogue, Script, read_log};
 use shardproof_protocol::{Order, Reply};
 use shardproof_prover::fixture::Fixture;
-use shardproof_prover::{Answer, Check, History, Progress, Query, Schedule, Scheme, Step};
+use shardproof_prover::{AfterBarrier, Answer, Check, History, Query, Schedule, Scheme, Step};
 use shardproof_verifier::verify;
 use shardproof_worker::Logic;
 use shardproof_worker::fixture::{Harness, ROOMY, Store, core, request};
@@ -94,8 +94,8 @@ impl Gang {
             let progress = combiner.absorb(&answers);
             history.push((query, answers));
             match progress {
-                Progress::Next(next) => combiner = next,
-                Progress::Done(proof) => {
+                AfterBarrier::Next(next) => combiner = next,
+                AfterBarrier::Done(proof) => {
                     break verify(&cut.key.verifying, &cut.public, &proof).is_ok();
                 }
             }
@@ -185,9 +185,9 @@ fn delays_take_the_time_that_they_say_and_tell_no_lie() {
         assert_eq!((replies.len(), member.now), (2, two_requests));
         assert!(!is_lie(&CUT, 0, &Query::Wires, &replies[1]));
     }
-    let mut hasty = loner("garbage");
-    assert_eq!(hasty.ask(&request(&CUT, 0, Query::Wires)).len(), 1);
-    assert!(hasty.now.is_zero() && hasty.disk.is_empty());
+    let mut allow_missing = loner("garbage");
+    assert_eq!(allow_missing.ask(&request(&CUT, 0, Query::Wires)).len(), 1);
+    assert!(allow_missing.now.is_zero() && allow_missing.disk.is_empty());
 }
 
 #[test]

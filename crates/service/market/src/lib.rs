@@ -11,8 +11,8 @@
 //! Nothing here remembers what it has sent. Each duty reads the contract at one block, and sends what
 //! that block lacks. So a restart, a dropped transaction and a reorganization are one case.
 
+mod client;
 mod contract;
-mod counter;
 mod duty;
 pub mod judge;
 pub mod market;
@@ -25,8 +25,8 @@ mod wallet;
 
 pub use alloy_primitives::U256;
 use async_recursion::async_recursion as boxed;
+pub use client::{MarketClient, Pay};
 pub use contract::{Contract, Standing, Terms, Worker, calls};
-pub use counter::{Counter, Pay};
 pub use renewal::keep_ticket;
 pub use vote::{Charge, Vote};
 pub use wallet::Wallet;

@@ -9,10 +9,10 @@ use shardproof_accountable::Domain;
 use shardproof_protocol::{Address, Identity, SignedNote};
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::client::is_behind;
 use crate::contract::first_calls;
-use crate::counter::is_behind;
 use crate::sheet::root_of;
-use crate::{Contract, Counter, Pay, Standing, Wallet, Worker, calls, ether};
+use crate::{Contract, MarketClient, Pay, Standing, Wallet, Worker, calls, ether};
 
 /// For a post that is due, to be mined.
 const LONGEST_WAIT: Duration = Duration::from_secs(60);
@@ -48,7 +48,7 @@ pub async fn deposit(
 #[crate::boxed(?Send)]
 pub async fn posted(
     contract: &Contract,
-    market: Option<&Counter>,
+    market: Option<&MarketClient>,
     worker: Address,
 ) -> Result<Option<(U256, Option<Vec<B256>>)>> {
     if !contract.terms().await?.is_first_version {
@@ -65,7 +65,7 @@ pub async fn posted(
 
 /// Gives the market back what it has lost of these payslips, and waits for their post if that is near.
 #[crate::boxed(?Send)]
-pub async fn remind(market: &Counter, worker: Address, notes: &[SignedNote]) -> Result<()> {
+pub async fn remind(market: &MarketClient, worker: Address, notes: &[SignedNote]) -> Result<()> {
     let start = Instant::now();
     let wait = loop {
         match market.remind(worker, notes).await {
@@ -107,7 +107,7 @@ pub struct Collected {
 pub async fn collect(
     contract: &Contract,
     wallet: &Wallet,
-    market: Option<&Counter>,
+    market: Option<&MarketClient>,
     worker: Address,
 ) -> Result<Collected> {
     staked(contract, worker).await?;

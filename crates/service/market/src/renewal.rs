@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use shardproof_protocol::{Address, Ticket};
 use shardproof_system::files::{self, PUBLIC};
 
-use crate::{Counter, duty, unix_seconds};
+use crate::{MarketClient, duty, unix_seconds};
 
 const RETRY: Duration = Duration::from_secs(2);
 /// So soon a worker whose ticket was revoked is back, once the contract admits it again.
@@ -16,7 +16,7 @@ const RENEW_EVERY: Duration = Duration::from_secs(60);
 
 /// Keeps a fresh ticket in `file` for as long as the process lives. Returns once that holds a ticket
 /// of this worker, which an earlier life may have left.
-pub fn keep_ticket(market: Counter, worker: Address, file: PathBuf) -> Result<()> {
+pub fn keep_ticket(market: MarketClient, worker: Address, file: PathBuf) -> Result<()> {
     let held = std::fs::read(&file).ok().and_then(|bytes| serde_json::from_slice(&bytes).ok());
     let is_held = held.is_some_and(|ticket: Ticket| ticket.worker == worker);
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
@@ -33,7 +33,7 @@ pub fn keep_ticket(market: Counter, worker: Address, file: PathBuf) -> Result<()
 }
 
 /// Returns how long the new ticket lasts.
-async fn renew(market: &Counter, worker: Address, file: &Path) -> Result<Duration> {
+async fn renew(market: &MarketClient, worker: Address, file: &Path) -> Result<Duration> {
     let ticket = market.ticket(worker).await?;
     ensure!(ticket.worker == worker, "the market gave another worker's ticket");
     files::write(file, serde_json::to_vec(&ticket)?, PUBLIC)

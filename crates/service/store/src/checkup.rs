@@ -44,7 +44,7 @@ pub async fn check_up(config: &StoreConfig) -> Result<Vec<Finding>, Error> {
     if !is_writable {
         return Ok(findings);
     }
-    let blobs = &blobs.hasty();
+    let blobs = &blobs.allow_missing();
     findings.push(("consistency".into(), consistency(blobs, folder).await));
     if !config.s3.is_empty() {
         let http = &client(config)?;

@@ -29,7 +29,7 @@ pub(crate) struct Traffic {
 }
 
 /// Of one request, with all its attempts.
-pub(crate) struct Progress {
+pub(crate) struct RequestProgress {
     pub(crate) patience: Patience,
     traffic: Arc<Traffic>,
     write_bytes: u64,
@@ -46,7 +46,7 @@ struct Earned {
     brisk: Instant,
 }
 
-impl Progress {
+impl RequestProgress {
     pub(crate) fn new(patience: Patience, traffic: &Arc<Traffic>, write_bytes: u64) -> Self {
         traffic.requests.fetch_add(1, Relaxed);
         traffic.write_bytes.fetch_add(write_bytes, Relaxed);
@@ -105,7 +105,7 @@ impl Progress {
     }
 }
 
-impl Drop for Progress {
+impl Drop for RequestProgress {
     fn drop(&mut self) {
         self.traffic.requests.fetch_sub(1, Relaxed);
         self.traffic.write_bytes.fetch_sub(self.write_bytes, Relaxed);
@@ -129,7 +129,8 @@ mod tests {
     /// For how many seconds a read that gets so many bytes in each lasts, up to a thousand.
     async fn life(bytes_each_second: impl Fn(u32) -> usize) -> u64 {
         let patience = Patience { member: SECOND, total: 15 * SECOND };
-        let (progress, began) = (Progress::new(patience, &Arc::default(), 0), Instant::now());
+        let (progress, began) =
+            (RequestProgress::new(patience, &Arc::default(), 0), Instant::now());
         let read = async {
             for second in 0..1000 {
                 sleep(SECOND).await;

@@ -13,13 +13,13 @@ pub const SECRET: u32 = 0o600;
 pub const PUBLIC: u32 = 0o666;
 
 /// A file beside its destination, which is removed unless it is put there.
-pub struct Draft {
+pub struct PendingFile {
     /// To be written.
     pub file: NamedTempFile,
     destination: PathBuf,
 }
 
-impl Draft {
+impl PendingFile {
     /// A link at `path` is followed, and so stays a link.
     pub fn new(path: &Path, mode: u32) -> io::Result<Self> {
         let destination = path.canonicalize().or_else(|_| std::path::absolute(path))?;
@@ -45,7 +45,7 @@ impl Draft {
 
 /// As [`std::fs::write`].
 pub fn write(path: &Path, bytes: impl AsRef<[u8]>, mode: u32) -> io::Result<()> {
-    let mut draft = Draft::new(path, mode)?;
+    let mut draft = PendingFile::new(path, mode)?;
     draft.file.write_all(bytes.as_ref())?;
     draft.replace()
 }

@@ -258,10 +258,12 @@ fn a_release_stops_the_request_in_hand_and_that_is_handed_back() {
     let mut worker = busy(&wires(0), &[(&of_another_tenant(table(1)), 0)]);
     worker.order(Order::Release { run: RUN });
     assert_eq!(worker.stopped, [wires(0).digest()]);
-    let (brake, task) = (shardproof_kernels::Brake::default(), worker.tasks.pop_front().unwrap());
+    let (cancel_token, task) =
+        (shardproof_kernels::CancelToken::default(), worker.tasks.pop_front().unwrap());
     let disk = &worker.disk;
-    brake.pull();
-    let stopped = brake.pool(1).unwrap().install(|| task.run(&|item| disk.get(&item).cloned()));
+    cancel_token.pull();
+    let stopped =
+        cancel_token.pool(1).unwrap().install(|| task.run(&|item| disk.get(&item).cloned()));
     worker.send(Event::Computed(stopped));
     assert_eq!(worker.settle()[0], dropped(&wires(0), Dropped::Cancelled));
 }

@@ -8,7 +8,7 @@ use shardproof_circuit::generate::Kind;
 use shardproof_digest::Digest;
 use shardproof_protocol::wire::pb;
 use shardproof_protocol::{
-    Acquittal, Dropped, Evidence, Identity, Mistrial, Order, Reply, Report, Request, Said,
+    Acquittal, Dropped, Evidence, Identity, Order, ReplayError, Reply, Report, Request, Said,
 };
 use shardproof_prover::fixture::drawn::{Drawn, Rows};
 use shardproof_prover::fixture::{Fixture, inputs};
@@ -89,7 +89,7 @@ fn a_coordinator_cannot_alter_or_move_an_honest_reply() {
         for other in requests.iter().filter(|other| *other != asked) {
             assert_eq!(
                 accuse(&worker.store, other, &reply).verify(),
-                Err(Mistrial::Unsigned.into())
+                Err(ReplayError::Unsigned.into())
             );
             assert!(worker.store.judge(other).convict(other, &reply).is_err());
         }
@@ -109,7 +109,7 @@ fn a_coordinator_cannot_alter_or_move_an_honest_reply() {
             Evidence { answer: "x".into(), signature, ..truthful.clone() },
             Evidence { inputs, ..truthful.clone() },
         ] {
-            assert!(matches!(forged.verify(), Err(Acquittal::Mistrial(_))));
+            assert!(matches!(forged.verify(), Err(Acquittal::ReplayError(_))));
         }
     }
 }
@@ -119,13 +119,16 @@ fn a_judge_does_not_replay_on_inputs_other_than_the_requests() {
     let mut worker = honest();
     let [asked, other] = [0, 1].map(|chunk| request(&CUT, chunk, Query::Wires));
     let reply = worker.ask(&asked).remove(0);
-    assert_eq!(worker.store.judge(&other).convict(&asked, &reply), Err(Mistrial::OtherChunk));
+    assert_eq!(worker.store.judge(&other).convict(&asked, &reply), Err(ReplayError::OtherChunk));
     let changes: [fn(&mut Vec<_>); 3] =
         [|all| drop(all.remove(1)), |all| drop(all.pop()), |all| all.swap(0, 2)];
     for change in changes {
         let mut evidence = accuse(&worker.store, &asked, &reply);
         change(&mut evidence.inputs);
-        assert!(matches!(evidence.verify(), Err(Acquittal::Mistrial(Mistrial::WrongInput(_)))));
+        assert!(matches!(
+            evidence.verify(),
+            Err(Acquittal::ReplayError(ReplayError::WrongInput(_)))
+        ));
     }
 }
 
@@ -175,7 +178,7 @@ fn a_reply_forged_in_the_journal_convicts_nobody() {
     let mut entry = serde_json::json!(worker.ask(&asked)[0]);
     entry["answer"] = serde_json::json!([6]);
     let forged: Reply = serde_json::from_value(entry).unwrap();
-    assert_eq!(worker.store.judge(&asked).convict(&asked, &forged), Err(Mistrial::Unsigned));
+    assert_eq!(worker.store.judge(&asked).convict(&asked, &forged), Err(ReplayError::Unsigned));
 }
 
 #[test]

@@ -13,7 +13,7 @@ use crate::error::{flaw_of, malformed};
 use crate::lagrange::LagrangeBasis;
 use crate::ratio::{check_setup, check_table};
 use crate::table::Table;
-use crate::{Flaw, Progress, Rejection, Result};
+use crate::{Flaw, ProgressBars, Rejection, Result};
 
 pub(crate) const FORMAT: Format = Format { name: "ceremony", magic: *b"SHPFcrmy", version: 1 };
 
@@ -44,7 +44,7 @@ pub struct Ceremony {
 
 impl Ceremony {
     /// Writes the first file, for circuits of up to `2^log_rows` rows. It holds no secret.
-    pub fn start(path: impl AsRef<Path>, log_rows: u8, progress: Progress) -> Result<Self> {
+    pub fn start(path: impl AsRef<Path>, log_rows: u8, progress: ProgressBars) -> Result<Self> {
         check_size(log_rows)?;
         let mut out = BlockWriter::create(path, FORMAT)?;
         Table::write_start(&mut out, log_rows, &progress("writing the table", 1 << log_rows))?;
@@ -52,7 +52,7 @@ impl Ceremony {
     }
 
     /// Checks every contribution's proof, and every point of the table.
-    pub fn verify(path: impl AsRef<Path>, progress: Progress) -> Result<Self> {
+    pub fn verify(path: impl AsRef<Path>, progress: ProgressBars) -> Result<Self> {
         let ceremony = Self::with_checked_chain(BlockFile::open(path, FORMAT)?)?;
         let Self { table, records, head, .. } = &ceremony;
         let flaw = if records.last().is_some_and(|last| last.table != table.file.blocks_digest()) {
@@ -92,7 +92,7 @@ impl Ceremony {
         path: impl AsRef<Path>,
         name: &str,
         entropy: &[u8],
-        progress: Progress,
+        progress: ProgressBars,
     ) -> Result<Self> {
         Self::check_name(name)?;
         let log_rows = self.log_rows();
@@ -111,7 +111,7 @@ impl Ceremony {
     }
 
     /// Writes the prover's setup. It takes no secret, and anyone who does it gets the same file.
-    pub fn finish(&self, path: impl AsRef<Path>, progress: Progress) -> Result<PstSetup> {
+    pub fn finish(&self, path: impl AsRef<Path>, progress: ProgressBars) -> Result<PstSetup> {
         self.check_contributed()?;
         let (path, rows) = (std::path::absolute(path)?, 1 << self.log_rows());
         let done = progress("changing the basis", rows * u64::from(self.log_rows()));
@@ -125,7 +125,7 @@ impl Ceremony {
     }
 
     /// Checks that every point of `setup`, on every level, is the one that this chain leads to.
-    pub fn verify_setup(&self, setup: &PstSetup, progress: Progress) -> Result<()> {
+    pub fn verify_setup(&self, setup: &PstSetup, progress: ProgressBars) -> Result<()> {
         self.check_contributed()?;
         let flaw = if setup.tau(setup.log_rows()) == self.head.tau {
             flaw_of(check_setup(setup, &progress("checking the setup", 1 << self.log_rows())))?

@@ -25,4 +25,4 @@ pub use ptau::{Ptau, Trust, import_ptau};
 
 /// Told the name of each long phase, and its length, as it starts. What it returns is told of each
 /// part done, from any thread, and is dropped when the phase ends.
-pub type Progress<'a> = &'a dyn Fn(&str, u64) -> Box<dyn Fn(u64) + Sync>;
+pub type ProgressBars<'a> = &'a dyn Fn(&str, u64) -> Box<dyn Fn(u64) + Sync>;

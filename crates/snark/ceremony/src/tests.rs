@@ -14,9 +14,9 @@ use tempfile::NamedTempFile;
 use crate::ceremony::{FORMAT, Header};
 use crate::chain::{Head, Record, draw_secrets};
 use crate::table::{Table, decode, encode, layout};
-use crate::{Ceremony, Error, Flaw, Progress, Rejection, Result};
+use crate::{Ceremony, Error, Flaw, ProgressBars, Rejection, Result};
 
-const QUIET: Progress = &|_, _| Box::new(|_| ());
+const QUIET: ProgressBars = &|_, _| Box::new(|_| ());
 
 fn new_file() -> NamedTempFile {
     NamedTempFile::new().unwrap()

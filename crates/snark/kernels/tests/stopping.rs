@@ -7,35 +7,38 @@ use std::time::Duration;
 use ark_bn254::{Fr, G1Affine};
 use ark_ec::AffineRepr;
 use shardproof_kernels::{
-    Bases, Brake, map_file, mapping_faults, survive_mapping_faults, unless_stopped,
+    Bases, CancelToken, map_file, mapping_faults, survive_mapping_faults, unless_stopped,
 };
 
 #[test]
 fn a_brake_stops_an_msm_on_its_own_threads_until_it_is_released() {
-    let (brake, bases) = (Brake::default(), Bases::new(&[G1Affine::generator(); 4096]));
-    let (pool, scalars) = (brake.pool(2).unwrap(), Vec::from_iter((0..4096).map(Fr::from)));
+    let (cancel_token, bases) =
+        (CancelToken::default(), Bases::new(&[G1Affine::generator(); 4096]));
+    let (pool, scalars) = (cancel_token.pool(2).unwrap(), Vec::from_iter((0..4096).map(Fr::from)));
     let msm = || unless_stopped(|| bases.msm(&scalars));
-    brake.pull();
+    cancel_token.pull();
     assert_eq!(pool.install(msm), None);
     let elsewhere = msm().unwrap();
-    brake.release();
+    cancel_token.release();
     assert_eq!(pool.install(msm), Some(elsewhere));
 }
 
 #[test]
 fn a_held_msm_goes_on_once_it_is_resumed_or_its_time_is_up_and_can_be_stopped() {
-    let (brake, bases) = (Brake::default(), Bases::new(&[G1Affine::generator(); 64]));
-    let (pool, scalars) = (brake.pool(2).unwrap(), Vec::from_iter((0..64).map(Fr::from)));
+    let (cancel_token, bases) = (CancelToken::default(), Bases::new(&[G1Affine::generator(); 64]));
+    let (pool, scalars) = (cancel_token.pool(2).unwrap(), Vec::from_iter((0..64).map(Fr::from)));
     let msm = || unless_stopped(|| bases.msm(&scalars));
-    brake.hold(Duration::from_millis(1));
+    cancel_token.hold(Duration::from_millis(1));
     assert_eq!(pool.install(msm), msm());
-    for (end, result) in [(Brake::resume as fn(&Brake), msm()), (Brake::pull, None)] {
+    for (end, result) in
+        [(CancelToken::resume as fn(&CancelToken), msm()), (CancelToken::pull, None)]
+    {
         let (to, done) = mpsc::channel();
-        brake.hold(Duration::from_secs(3600));
+        cancel_token.hold(Duration::from_secs(3600));
         std::thread::scope(|scope| {
             scope.spawn(|| to.send(pool.install(msm)));
             assert!(done.recv_timeout(Duration::from_millis(200)).is_err());
-            end(&brake);
+            end(&cancel_token);
         });
         assert_eq!(done.recv().unwrap(), result);
     }

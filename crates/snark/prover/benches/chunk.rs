@@ -8,7 +8,7 @@ use std::time::Instant;
 
 use shardproof_circuit::generate::{Generator, Kind};
 use shardproof_prover::fixture::{Fixture, check_chunk};
-use shardproof_prover::{Carried, Chunk, Progress, Scheme, Shard, slice};
+use shardproof_prover::{AfterBarrier, Carried, Chunk, Scheme, Shard, slice};
 
 const RUNS: usize = 5;
 
@@ -82,7 +82,7 @@ fn measure(scheme: Scheme, kind: Kind, log_chunk: u8, witnesses: u64) {
             let stage = format!("{barrier}:{}", query.step());
             shared.time(&stage, || four_threads.install(|| chunk.answer(query, Some(&basis))));
             let absorb = || one_thread.install(|| combiner.absorb(answers));
-            if let Progress::Next(next) = combining.time(&stage, absorb) {
+            if let AfterBarrier::Next(next) = combining.time(&stage, absorb) {
                 combiner = next;
             }
         }

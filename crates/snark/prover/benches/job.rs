@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, error::Error, time::Duration};
 use rustix::time::{ClockId, clock_gettime};
 use shardproof_circuit::{Circuit, Witness};
 use shardproof_digest::Digest;
-use shardproof_prover::{Progress, fixture::Fixture};
+use shardproof_prover::{AfterBarrier, fixture::Fixture};
 
 const RUNS: usize = 5;
 
@@ -31,8 +31,8 @@ fn prove(job: &Fixture) -> (BTreeMap<String, Duration>, Digest) {
             answers.push(timed(&mut steps, &query.step().to_string(), answer));
         }
         match combiner.absorb(&answers) {
-            Progress::Next(next) => combiner = next,
-            Progress::Done(proof) => return (steps, Digest::of(&proof.to_bytes())),
+            AfterBarrier::Next(next) => combiner = next,
+            AfterBarrier::Done(proof) => return (steps, Digest::of(&proof.to_bytes())),
         }
     }
 }

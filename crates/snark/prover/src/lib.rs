@@ -60,7 +60,7 @@ mod words;
 pub use answer::{Answer, Refusal};
 pub use array::{Array, choose_stacking};
 pub use chunk::{Chunk, replay};
-pub use combiner::{Combiner, Progress};
+pub use combiner::{AfterBarrier, Combiner};
 pub use commitment::{Basis, PstSetup, Scheme, Setup, Share, Stage};
 pub use cut_key::{ChunkKey, CutKey};
 pub use cutter::{Appetite, check_cut, log_rows};

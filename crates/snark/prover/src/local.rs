@@ -14,7 +14,7 @@ use crate::cutter::{cut, log_rows};
 use crate::scratch::{Gathered, Sliced};
 use crate::slicer::first_broken_constraint;
 use crate::{
-    Answer, Array, Basis, Carried, Chunk, ChunksMade, Combiner, InputKind, Progress, Query,
+    AfterBarrier, Answer, Array, Basis, Carried, Chunk, ChunksMade, Combiner, InputKind, Query,
     Schedule, Setup, Shard, SliceError, choose_stacking, limits, narrowed, slice_in_order,
 };
 
@@ -173,8 +173,8 @@ impl Keys {
                 answers.extend(cold.collect::<Result<Vec<_>>>()?);
             }
             match combiner.absorb(&answers) {
-                Progress::Next(next) => combiner = next,
-                Progress::Done(proof) => break proof,
+                AfterBarrier::Next(next) => combiner = next,
+                AfterBarrier::Done(proof) => break proof,
             }
         };
         let verified = verify(&self.verifying, &public, &proof).map_err(mismatch)?;

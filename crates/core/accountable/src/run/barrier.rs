@@ -10,7 +10,7 @@ use shardproof_digest::Digest;
 use shardproof_prover::{Answer, Combiner};
 
 use super::{
-    Answered, Assignment, Computation, Output, Pin, Run,
+    Answered, Assignment, Computation, Output, Run, ShortDigest,
     computation::{Kind, Passed},
 };
 use crate::{Address, Reply, Request, Testimony};
@@ -146,7 +146,7 @@ impl Run {
         // Once the challenges must change anyway, a convict's other lies are not worth a replay each.
         let pin = pin.filter(|_| !(open.is_spoiled && is_convicts));
         let is_plausible = self.is_share(combiner, chunk, &reply)
-            && pin.is_none_or(|pin| pin == Pin::of(reply.answer()));
+            && pin.is_none_or(|pin| pin == ShortDigest::of(reply.answer()));
         let is_own_check = earlier.as_ref().is_some_and(|first| first.worker() == reply.worker());
         if self.set_aside.contains(&reply.worker()) || is_own_check {
             self.has_news = true;
@@ -196,7 +196,7 @@ impl Run {
     /// The worker has been convicted, in this run or another. What it has answered at the open
     /// barrier is asked again, rather than spend an attempt on it. So is what the last attempt
     /// has left of it for later barriers.
-    pub fn strike(&mut self, convict: Address) {
+    pub fn evict(&mut self, convict: Address) {
         self.set_aside.insert(convict);
         self.convicts.insert(convict);
         for seat in self.barrier.iter_mut().flat_map(|open| &mut open.seats) {
@@ -277,7 +277,7 @@ impl Run {
             self.end_trial(testimony.worker);
             match testimony.reply(&truth) {
                 Some(reply) => truthful.push(reply),
-                None => self.strike(testimony.worker),
+                None => self.evict(testimony.worker),
             }
         }
         // If its barrier has passed with a lie in it, the proof will fail and blame will rewind.
@@ -295,7 +295,7 @@ impl Run {
         let reply = taken.filter(|it| *it.answer() == truth).or(truthful.into_iter().next());
         let pin = self.journal.passed.get(barrier).map(|(pins, _)| pins[chunk as usize]);
         if let Some(open) = &mut self.barrier {
-            open.is_spoiled |= pin.is_some_and(|pin| pin != Pin::of(&truth));
+            open.is_spoiled |= pin.is_some_and(|pin| pin != ShortDigest::of(&truth));
         }
         self.fill(chunk, Answered { reply, computed: Some(truth), late: Vec::new() });
     }

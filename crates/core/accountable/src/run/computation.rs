@@ -9,13 +9,13 @@ use bytes::Bytes;
 use rayon::prelude::*;
 use shardproof_digest::Digest;
 use shardproof_prover::{
-    Answer, Combiner, Diagnosis, Footprint, History, InputKind, Progress, Refusal, Test, diagnose,
-    misfits, sums_fit,
+    AfterBarrier, Answer, Combiner, Diagnosis, Footprint, History, InputKind, Refusal, Test,
+    diagnose, misfits, sums_fit,
 };
 use shardproof_verifier::{VerifiedProof, verify};
 
-use super::{Assignment, Entry, Pin, inquiries::Alibi};
-use crate::{Address, Evidence, Judge, Mistrial, Request, Testimony, Verdict, WrongInput};
+use super::{Assignment, Entry, ShortDigest, inquiries::Alibi};
+use crate::{Address, Evidence, Judge, ReplayError, Request, Testimony, Verdict, WrongInput};
 
 /// A barrier with all its answers, each of the right shape.
 #[derive(Clone)]
@@ -131,7 +131,7 @@ impl Computed {
 }
 
 pub(crate) enum Learnt {
-    Combined(Passed, Vec<Pin>, Stand),
+    Combined(Passed, Vec<ShortDigest>, Stand),
     Diagnosed(Diagnosis),
     Located(Vec<u32>),
     Tested {
@@ -312,11 +312,12 @@ impl Computation {
     }
 
     /// `inputs` are those that it [reads](Self::reads). They are checked against their digests.
-    pub fn run(&self, inputs: Vec<Bytes>) -> Result<Outcome, Mistrial> {
+    pub fn run(&self, inputs: Vec<Bytes>) -> Result<Outcome, ReplayError> {
         let (key, mut lies) = (&self.assignment.key, Vec::new());
         let learnt = match &self.kind {
             Kind::Combine(passed, summed) => {
-                let pins = passed.entry.iter().map(|chunk| Pin::of(chunk.answer())).collect();
+                let pins =
+                    passed.entry.iter().map(|chunk| ShortDigest::of(chunk.answer())).collect();
                 let do_fit = summed.as_deref().is_none_or(|summed| self.sums_fit(summed));
                 let stand = if do_fit { self.combine(passed) } else { Stand::Rejected };
                 Learnt::Combined(passed.clone(), pins, stand)
@@ -367,11 +368,11 @@ impl Computation {
     fn combine(&self, passed: &Passed) -> Stand {
         let Assignment { key, public, .. } = &*self.assignment;
         match passed.combiner.absorb(&passed.answers()) {
-            Progress::Next(next) if next.is_doomed() && !passed.combiner.is_doomed() => {
+            AfterBarrier::Next(next) if next.is_doomed() && !passed.combiner.is_doomed() => {
                 Stand::Doomed(Arc::new(next))
             }
-            Progress::Next(combiner) => Stand::Asking(Arc::new(combiner)),
-            Progress::Done(proof) => match verify(&key.verifying, public, &proof) {
+            AfterBarrier::Next(combiner) => Stand::Asking(Arc::new(combiner)),
+            AfterBarrier::Done(proof) => match verify(&key.verifying, public, &proof) {
                 Ok(proof) => Stand::Proved(Box::new(proof)),
                 Err(_) => Stand::Rejected,
             },
@@ -389,7 +390,7 @@ impl Computation {
         &Trial { chunk, ref replies, purpose, ref alibi }: &Trial,
         inputs: Vec<Bytes>,
         lies: &mut Vec<(Verdict, Evidence)>,
-    ) -> Result<Learnt, Mistrial> {
+    ) -> Result<Learnt, ReplayError> {
         let (mut liars, mut truth) = (Vec::new(), None);
         if let Some((_, first, _)) = replies.first() {
             let mut judge = self.judge(first, inputs)?;

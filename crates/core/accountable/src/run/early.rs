@@ -55,7 +55,7 @@ impl Run {
         self.early.is_some()
     }
 
-    /// The worker that it has just [struck](Self::strike) was convicted in another run.
+    /// The worker that it has just [struck](Self::evict) was convicted in another run.
     pub fn hear_verdict(&mut self) {
         self.has_heard_verdict = true;
     }

@@ -24,7 +24,7 @@ use super::{
     computation::{Kind, Passed, Purpose, Trial, history},
     worklog::pass_again,
 };
-use crate::{Address, Judge, Mistrial, Reply, Request, Testimony};
+use crate::{Address, Judge, ReplayError, Reply, Request, Testimony};
 
 /// What the checks make of the attempts that failed with all their answers, and of one that was given up.
 #[derive(Default)]
@@ -210,7 +210,7 @@ impl Alibi {
     }
 
     /// It also holds if the chunk's inputs are bad, since true answers fail the checks then.
-    pub fn holds(&self, key: &CutKey, judge: &mut Judge) -> Result<bool, Mistrial> {
+    pub fn holds(&self, key: &CutKey, judge: &mut Judge) -> Result<bool, ReplayError> {
         let mut inquiry = self.inquiry.clone();
         for &barrier in &self.barriers {
             let step = &mut inquiry.steps[barrier];

@@ -49,7 +49,7 @@ pub enum Head {
         /// Its place in the plan.
         barrier: usize,
         /// By chunk.
-        answers: Vec<Pin>,
+        answers: Vec<ShortDigest>,
     },
     /// An attempt has failed, and the next begins.
     Rewound {
@@ -95,15 +95,15 @@ pub type Signatures = Vec<Option<Testimony>>;
 
 /// The first half of an answer's digest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Pin([u8; 16]);
+pub struct ShortDigest([u8; 16]);
 
-impl Pin {
+impl ShortDigest {
     pub(crate) fn of(answer: &[u8]) -> Self {
         Digest::of(answer).into()
     }
 }
 
-impl From<Digest> for Pin {
+impl From<Digest> for ShortDigest {
     fn from(answer: Digest) -> Self {
         Self(answer.0.as_chunks().0[0])
     }
@@ -191,7 +191,7 @@ impl Finding {
 #[derive(Clone, Default)]
 pub struct Journal {
     /// The barriers that the latest attempt has passed.
-    pub(crate) passed: Vec<(Vec<Pin>, Option<Arc<Entry>>)>,
+    pub(crate) passed: Vec<(Vec<ShortDigest>, Option<Arc<Entry>>)>,
     /// The oldest first.
     pub(crate) failed: Vec<FailedAttempt>,
     /// What is left of the replies that were lost, in any attempt, or whose barrier never passed. Each has its barrier.

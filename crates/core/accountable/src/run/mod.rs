@@ -38,7 +38,8 @@ pub use self::{
     durable::{Commits, Durable},
     inquiries::{Inquiries, Inquiry},
     journal::{
-        Answered, Body, Entry, Finding, Findings, Head, Journal, Late, Pin, Record, Signatures,
+        Answered, Body, Entry, Finding, Findings, Head, Journal, Late, Record, ShortDigest,
+        Signatures,
     },
     worklog::{Line, Part},
 };
@@ -270,7 +271,7 @@ impl Run {
         self.open(combiner, false);
     }
 
-    fn combined(&mut self, passed: Passed, answers: Vec<Pin>, stand: Stand) {
+    fn combined(&mut self, passed: Passed, answers: Vec<ShortDigest>, stand: Stand) {
         let (barrier, entry) = (self.passed.len(), passed.entry.clone());
         self.passed.push(passed);
         let mut records = Vec::new();

@@ -8,7 +8,7 @@ use shardproof_verifier::DecodeError;
 use shardproof_verifier::encoding::Reader;
 
 use crate::messages::fields::{read_field, write_field};
-use crate::{Address, Judge, Mistrial, Request, Said, Signature, Testimony, Verdict};
+use crate::{Address, Judge, ReplayError, Request, Said, Signature, Testimony, Verdict};
 
 pub(crate) const TAG: [u8; 22] = *b"shardproof/2/evidence\0";
 /// Of a bundle that has the answer's digest in place of the answer.
@@ -34,7 +34,7 @@ pub struct Evidence {
 pub enum Acquittal {
     /// The bundle does not show what the worker signed.
     #[error(transparent)]
-    Mistrial(#[from] Mistrial),
+    ReplayError(#[from] ReplayError),
     /// The replay agrees with the worker.
     #[error("the worker signed the true answer")]
     Truthful,
@@ -81,10 +81,10 @@ impl Evidence {
         let Self { request, worker, answer, signature, inputs } = self.clone();
         let reply = Testimony { worker, request: request.digest(), answer, signature };
         if !reply.is_signed() {
-            return Err(Mistrial::Unsigned.into());
+            return Err(ReplayError::Unsigned.into());
         }
         let held = request.reads().map(|input| input.digest).zip(inputs);
-        let mut judge = Judge::new(&request, held).map_err(Mistrial::from)?;
+        let mut judge = Judge::new(&request, held).map_err(ReplayError::from)?;
         let (verdict, _) = judge.convict(&request, reply)?.ok_or(Acquittal::Truthful)?;
         // Builds from before tags 6 and 7 gave the answers of those under tags 4 and 5.
         if !request.is_extended && matches!(judge.truth(&request)?, Answer::Refusal(_)) {

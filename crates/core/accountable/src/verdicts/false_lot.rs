@@ -15,7 +15,7 @@ use shardproof_verifier::encoding::Reader;
 use super::evidence::{BRIEF_TAG, TAG};
 use crate::messages::fields::{read_field, write_field};
 use crate::{
-    Acquittal, Address, Lot, Mistrial, Reply, Said, Signature, Testimony, Verdict, WrongInput,
+    Acquittal, Address, Lot, ReplayError, Reply, Said, Signature, Testimony, Verdict, WrongInput,
 };
 
 /// An accusation, laid out like [`Evidence`](crate::Evidence).
@@ -77,12 +77,12 @@ impl FalseLot {
         let claimed = Digest::of(answer);
         let (request, said) = (Lot::claim(lot.digest(), claimed), vote.unwrap_or(claimed));
         let reply = Testimony { worker, request, answer: Said::Digest(said), signature };
-        reply.is_signed().then_some(()).ok_or(Mistrial::Unsigned)?;
+        reply.is_signed().then_some(()).ok_or(ReplayError::Unsigned)?;
         for (number, &named) in lot.shards.iter().enumerate() {
             let is_held = shards.get(number).is_some_and(|bytes| Digest::of(bytes) == named);
-            is_held.then_some(()).ok_or(Mistrial::WrongInput(WrongInput(named)))?;
+            is_held.then_some(()).ok_or(ReplayError::WrongInput(WrongInput(named)))?;
         }
-        let examiner = Examiner::new(&shards[..lot.shards.len()]).ok_or(Mistrial::NoCircuit)?;
+        let examiner = Examiner::new(&shards[..lot.shards.len()]).ok_or(ReplayError::NoCircuit)?;
         let truth = lot.examine(&examiner, answer).map_or(Digest([0; 32]), |_| claimed);
         match said == truth {
             true => Err(Acquittal::Truthful),

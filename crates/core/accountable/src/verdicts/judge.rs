@@ -25,7 +25,7 @@ pub struct Judge {
 
 /// Why nothing can be said about a reply.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Mistrial {
+pub enum ReplayError {
     /// The judge lacks an input.
     #[error(transparent)]
     WrongInput(#[from] WrongInput),
@@ -83,11 +83,11 @@ impl Judge {
     }
 
     /// What an honest worker answers. Each request is computed once.
-    pub fn truth(&mut self, request: &Request) -> Result<Answer, Mistrial> {
+    pub fn truth(&mut self, request: &Request) -> Result<Answer, ReplayError> {
         if (request.scheme, request.place, &request.inputs)
             != (self.scheme, self.place, &self.inputs)
         {
-            return Err(Mistrial::OtherChunk);
+            return Err(ReplayError::OtherChunk);
         }
         self.read_by(request)?;
         let digest = request.digest();
@@ -104,13 +104,13 @@ impl Judge {
         &mut self,
         request: &Request,
         reply: impl Into<Testimony>,
-    ) -> Result<Option<(Verdict, Evidence)>, Mistrial> {
+    ) -> Result<Option<(Verdict, Evidence)>, ReplayError> {
         let reply = reply.into();
         if reply.request != request.digest() {
-            return Err(Mistrial::OtherRequest);
+            return Err(ReplayError::OtherRequest);
         }
         if !reply.is_signed() {
-            return Err(Mistrial::Unsigned);
+            return Err(ReplayError::Unsigned);
         }
         let (lie, truth) = (reply.answer.digest(), Digest::of(&self.truth(request)?.to_bytes()));
         if lie == truth {

@@ -10,6 +10,6 @@ pub use self::{
     bundle::{Bundle, try_bundle},
     evidence::{Acquittal, Evidence},
     false_lot::FalseLot,
-    judge::{Judge, Mistrial, Verdict},
+    judge::{Judge, ReplayError, Verdict},
     workbench::{Workbench, WrongInput},
 };

@@ -144,7 +144,7 @@ impl Bench {
     pub fn start(&self) -> Run {
         let mut run = Run::new(self.assignment.clone(), self.journal(), self.max_attempts);
         run.acknowledge();
-        self.convicts.iter().for_each(|&convict| run.strike(convict));
+        self.convicts.iter().for_each(|&convict| run.evict(convict));
         run
     }
 
@@ -181,7 +181,7 @@ impl Bench {
                 self.verdict_elsewhere.take_if(|it| it.0 == question.barrier)
             {
                 self.convicts.insert(address(convict));
-                run.strike(address(convict));
+                run.evict(address(convict));
                 run.hear_verdict();
             }
             let (chunk, barrier, attempt) =
@@ -300,7 +300,7 @@ impl Bench {
             assert_eq!((verdict.request(), verdict.chunk()), (request.digest(), chunk));
             assert!(verdict.to_string().ends_with(&format!("chunk {chunk}, step {step}")));
             self.convicts.insert(liar);
-            run.strike(liar);
+            run.evict(liar);
         }
         run.computed(outcome.computed);
     }

@@ -62,7 +62,7 @@ fn a_true_reply_that_comes_while_junk_is_judged_keeps_its_pay() {
 fn a_conviction_takes_back_the_open_answers_of_the_convict_and_no_others() {
     let mut run = Bench::new().start();
     (0..3).for_each(|chunk| _ = reply(&mut run, chunk as u8, chunk, Says::Truth));
-    run.strike(address(1));
+    run.evict(address(1));
     assert!(wanted(&run).into_iter().eq([1].into_iter().chain(3..CHUNKS)));
 }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use shardproof_accountable::{Computation, Part};
 use shardproof_circuit::generate::Kind;
 use shardproof_prover::fixture::false_helper::{self, fitting_sum, shifted};
-use shardproof_prover::{Answer, Plan, Progress, Schedule, fixture::Fixture};
+use shardproof_prover::{AfterBarrier, Answer, Plan, Schedule, fixture::Fixture};
 use shardproof_verifier::Fr;
 
 use crate::bench::{Bench, HONEST, address};
@@ -28,7 +28,7 @@ fn a_false_helper_with_a_sum_to_fit_is_convicted_and_repaired_in_one_pass() {
             ));
         }
         let mut answer = shifted(&fixture, &request.query);
-        if let Progress::Next(next) = combiner.absorb(std::slice::from_ref(&answer)) {
+        if let AfterBarrier::Next(next) = combiner.absorb(std::slice::from_ref(&answer)) {
             if let Answer::Helper { sums, .. } = &mut answer {
                 sums[0] = fitting_sum(&fixture, next.query());
             }

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use shardproof_accountable::{
-    Acquittal, Bundle, Domain, FalseLot, Id, Identity, JobName, Lot, Mistrial, Reply, try_bundle,
+    Acquittal, Bundle, Domain, FalseLot, Id, Identity, JobName, Lot, ReplayError, Reply, try_bundle,
 };
 use shardproof_circuit::generate::Kind;
 use shardproof_digest::Digest;
@@ -65,10 +65,10 @@ fn a_true_answer_cannot_be_turned_into_evidence() {
     for change in changes {
         let mut forged = honest.clone();
         change(&mut forged);
-        let mistrial = forged.verify().unwrap_err();
+        let replay_error = forged.verify().unwrap_err();
         assert!(matches!(
-            mistrial,
-            Acquittal::Mistrial(Mistrial::Unsigned | Mistrial::WrongInput(_))
+            replay_error,
+            Acquittal::ReplayError(ReplayError::Unsigned | ReplayError::WrongInput(_))
         ));
     }
 }
@@ -96,7 +96,7 @@ fn a_vote_about_a_lot_convicts_its_judge_unless_it_is_true() {
             // Other slices cannot turn a true vote into a false one.
             let swapped = Lot::answer(if is_true { &other.slices } else { &ours.slices });
             let forged = FalseLot { answer: swapped, ..voted };
-            assert_eq!(forged.verify(), Err(Mistrial::Unsigned.into()));
+            assert_eq!(forged.verify(), Err(ReplayError::Unsigned.into()));
         }
     }
 }

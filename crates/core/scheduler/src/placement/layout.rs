@@ -65,10 +65,10 @@ impl Scheduler {
         // A census of a small fleet costs no more than the layout. A new leader's may be older than
         // most of its workers.
         if self.fleet.workers.len() <= chunks + SMALL_POOL
-            || self.fleet.census.pool_size(usize::MAX) == 0
-            || self.runs[&id].is_resumed && self.fleet.census.has_missed_some
+            || self.fleet.fleet_stats.pool_size(usize::MAX) == 0
+            || self.runs[&id].is_resumed && self.fleet.fleet_stats.has_missed_some
         {
-            self.take_census();
+            self.take_fleet_stats();
         }
         let (lot, run) = (self.rng.random(), &self.runs[&id]);
         let mut lanes = self.lanes(run, lot);
@@ -116,7 +116,7 @@ impl Scheduler {
         let size = if self.tuning.spread || run.is_resumed { usize::MAX } else { chunks };
         // A lone job leaves the leader time to look further for the best workers.
         let drawn = chunks * if self.admission.is_shared() { 1 } else { 4 } + SMALL_POOL;
-        let mut considered = if fleet.census.pool_size(size) <= drawn || self.tuning.spread {
+        let mut considered = if fleet.fleet_stats.pool_size(size) <= drawn || self.tuning.spread {
             fleet.in_pool(size, fleet.pool(size))
         } else {
             // Those who have used the keys last are the busiest, so a shared fleet needs the others too.

@@ -64,7 +64,7 @@ impl Scheduler {
     fn candidates(&self, run: &Run, chunk: u32, lot: u64) -> Vec<(Address, &Worker)> {
         let (fleet, chunks) =
             (&self.fleet, if self.tuning.spread { usize::MAX } else { run.homes.len() });
-        if fleet.census.pool_size(chunks) <= SMALL_POOL {
+        if fleet.fleet_stats.pool_size(chunks) <= SMALL_POOL {
             return fleet.in_pool(chunks, fleet.pool(chunks));
         }
         let holders = fleet.holders(&run.workload.keys.chunks[chunk as usize]).take(2 * DRAWN);

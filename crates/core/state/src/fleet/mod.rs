@@ -20,7 +20,7 @@ use crate::{
     keys,
     lots::Candidate,
     panics::Handling,
-    proving::{Held, Proving},
+    proving::{HeldInputs, Proving},
     records::Convict,
     time::{MILLISECOND, Time},
 };
@@ -224,7 +224,7 @@ impl Fleet {
                     has_slices,
                 } => {
                     let (request, attempt, barrier) = proving.request(run, chunk);
-                    let held = Held { keys: has_keys, slices: has_slices };
+                    let held = HeldInputs { keys: has_keys, slices: has_slices };
                     let sources =
                         proving.places(run).for_worker(chunk, request.query.reads(), held);
                     let span = Span {

@@ -12,7 +12,7 @@ use shardproof_writes::{MAX_WRITES, Write};
 use super::{Ledger, spans::is_spans, submission::OpenUpload};
 use crate::{
     records::{
-        Cause, Due, FloorRecord, JobRecord, Place, Shelf, Shelved, Stage, Statement,
+        ArchiveBatch, BatchContents, Cause, Due, FloorRecord, JobRecord, Place, Stage, Statement,
         StatementRecord, UploadRecord, encode, key, put,
     },
     spec::JobInputs,
@@ -139,32 +139,36 @@ impl Ledger {
                 let ids = Vec::from_iter(tenant.unarchived_circuits.iter().copied());
                 let records = ids.len();
                 return Some(Due {
-                    shelved: Shelved::Circuits { tenant: name.clone(), ids },
+                    contents: BatchContents::Circuits { tenant: name.clone(), ids },
                     records,
                 });
             }
             self.tenants.get(owner_of(name)).filter(|it| it.unarchived_circuits.is_empty())?;
             let lineage = tenant.lineage.clone();
             if !self.has_archived_generations(name) {
-                let shelved =
-                    Shelved::Generations { tenant: name.clone(), last: lineage.current() };
-                return (!is_spans(name)).then_some(Due { shelved, records: 1 });
+                let contents =
+                    BatchContents::Generations { tenant: name.clone(), last: lineage.current() };
+                return (!is_spans(name)).then_some(Due { contents, records: 1 });
             }
             if !tenant.withdrawn.is_empty() {
                 let places =
-                    Vec::from_iter(tenant.withdrawn.keys().take(Shelf::MOST as _).copied());
+                    Vec::from_iter(tenant.withdrawn.keys().take(ArchiveBatch::MOST as _).copied());
                 let records = places.len();
-                let shelved = Shelved::Withdrawn { tenant: name.clone(), lineage, places };
-                return Some(Due { shelved, records });
+                let contents = BatchContents::Withdrawn { tenant: name.clone(), lineage, places };
+                return Some(Due { contents, records });
             }
             let published = tenant.next_batch - tenant.floor;
             // Deleted jobs leave by way of the archive, which keeps their statements.
             let shown = tenant.next_batch.saturating_sub(tenant.deleted.before);
-            let end = tenant.floor + Shelf::size(published, self.limits.recent_batches.min(shown))?;
+            let end = tenant.floor
+                + ArchiveBatch::size(published, self.limits.recent_batches.min(shown))?;
             let jobs = tenant.jobs.range(..end);
             let records =
                 jobs.map(|(_, job)| 1 + usize::from(!matches!(job.stage, Stage::Skipped))).sum();
-            Some(Due { shelved: Shelved::Batches { tenant: name.clone(), lineage, end }, records })
+            Some(Due {
+                contents: BatchContents::Batches { tenant: name.clone(), lineage, end },
+                records,
+            })
         })
     }
 

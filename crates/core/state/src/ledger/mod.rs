@@ -9,7 +9,6 @@ mod endings;
 mod generations;
 mod housekeeping;
 mod kept;
-mod litter;
 mod lots;
 mod pauses;
 mod quota;
@@ -17,6 +16,7 @@ mod retention;
 mod retiring;
 mod revocations;
 mod spans;
+mod storage_usage;
 mod submission;
 mod tenant;
 mod twins;
@@ -50,7 +50,7 @@ pub use self::{
     submission::{FinishedUpload, Prior, Terms, UploadInfo, moved_on},
     views::{Backlog, status_of},
 };
-use self::{circuits::Known, litter::Litter, submission::OpenUpload, tenant::Tenant};
+use self::{circuits::Known, storage_usage::StorageUsage, submission::OpenUpload, tenant::Tenant};
 use crate::{
     keys::SliceRef,
     records::{Directory, LedgerRecords, Stored},
@@ -148,7 +148,7 @@ pub struct Ledger {
     uploads: BTreeMap<Id, OpenUpload>,
     /// The uploads, open or not, for which more lots may yet be answered.
     open_tabs: BTreeSet<Id>,
-    litter: BTreeMap<String, Litter>,
+    storage_usage: BTreeMap<String, StorageUsage>,
     /// The tenant and batch of each live job's run.
     live: BTreeMap<Id, (String, u64)>,
     /// The runs that have left the queue.
@@ -188,7 +188,7 @@ impl Ledger {
             uploads: uploads.into_iter().map(|(id, u)| (id, OpenUpload::new(now, u))).collect(),
             unread_keys: unread_keys.into_iter().map(|cut| (cut, Vec::new())).collect(),
             open_tabs: BTreeSet::new(),
-            litter: BTreeMap::new(),
+            storage_usage: BTreeMap::new(),
             live: BTreeMap::new(),
             admitted: BTreeSet::new(),
             revoked,

@@ -19,7 +19,7 @@ use super::{
 };
 use crate::{
     ledger::Pauses,
-    setback::{KeyName, Setback},
+    task_error::{KeyName, TaskError},
     time::{SECOND, Time},
 };
 
@@ -61,12 +61,12 @@ fn doubted(work: &Work) -> Vec<Address> {
 }
 
 impl Proving {
-    pub(super) fn lacks_key(&mut self, task: Task, key: Digest, error: Setback) {
+    pub(super) fn lacks_key(&mut self, task: Task, key: Digest, error: TaskError) {
         let may_convict = !matches!(&task.work, Work::Compute(it) if !it.computation.may_convict());
         let is_awaited =
             matches!(&task.work, Work::Compute(it) if !it.computation.is_only_for_evidence());
         // Errors prove no loss, so they fail no job.
-        if matches!(error, Setback::Unreadable(..)) && is_awaited && self.is_asking(task.run) {
+        if matches!(error, TaskError::Unreadable(..)) && is_awaited && self.is_asking(task.run) {
             tracing::warn!(run = %task.run, "a task will be tried again: {error}");
             return self.stall(task, TASK_RETRY_DELAY);
         }

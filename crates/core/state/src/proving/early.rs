@@ -21,8 +21,8 @@ use super::{
 use crate::{
     keys::SliceRef,
     records::{Journal, Manifest, RunRecord, Stored, key, put},
-    setback::Setback,
     spec::RunSpec,
+    task_error::TaskError,
     time::{SECOND, Time},
 };
 
@@ -130,7 +130,7 @@ impl Proving {
         self.once_durable(upload, Move::Account);
     }
 
-    pub(super) fn cannot_keep_early(&mut self, task: Task, error: Setback) {
+    pub(super) fn cannot_keep_early(&mut self, task: Task, error: TaskError) {
         if self.now < self.early.storing[&task.run].1 {
             tracing::warn!(run = %task.run, "its early steps cannot be recorded yet: {error}");
             return self.stall(task, BETWEEN_TRIES);

@@ -14,7 +14,7 @@ use super::{
     tasks::{Task, Work},
 };
 use crate::{
-    setback::KeyName,
+    task_error::KeyName,
     time::{SECOND, Time},
 };
 

@@ -4,6 +4,7 @@
 //! It has no I/O of its own. It describes that as [`tasks`], which the driver runs.
 
 mod acceptance;
+mod allowlists;
 mod audits;
 mod bodies;
 mod damaged_keys;
@@ -18,7 +19,6 @@ mod pieces;
 mod places;
 mod receipts;
 mod replays;
-mod rolls;
 mod runs;
 mod spares;
 pub mod tasks;
@@ -38,7 +38,7 @@ use shardproof_protocol::{Address, Id, Recall, api::Overview};
 use shardproof_prover::Grouping;
 use shardproof_writes::{MAX_WRITES, Write};
 
-pub(crate) use self::places::Held;
+pub(crate) use self::places::HeldInputs;
 pub use self::{
     acceptance::Acceptance,
     lots::HANDING_IN,
@@ -57,8 +57,8 @@ use crate::{
     records::{
         Convict, Effort, FailureRecord, Journal, ProvingRecords, Stored, VerdictRecord, Verdicts,
     },
-    setback::Setback,
     spec::RunSpec,
+    task_error::TaskError,
     time::{MILLISECOND, SECOND, Time},
 };
 
@@ -302,7 +302,7 @@ impl Proving {
     }
 
     /// Takes the result of a task. One that could not reach the blob store is tried again.
-    pub fn finished(&mut self, task: Task, result: Result<Done, Setback>) {
+    pub fn finished(&mut self, task: Task, result: Result<Done, TaskError>) {
         let (id, _handling) = (task.run, Handling(task.run));
         if let Work::KeepKey(key, _) = task.work {
             if let Err(error) = result {
@@ -330,18 +330,18 @@ impl Proving {
             (Err(error), Work::Audit(it)) if it.sitting.is_some() => self.turn_failed(it, error),
             (Ok(Done::Drafted(draft)), _) => self.drafted(*draft),
             (Ok(Done::Signed(receipts)), _) => self.signed(receipts),
-            (Err(Setback::Bug(error)), Work::Account(_) | Work::Sign(_)) => {
+            (Err(TaskError::Bug(error)), Work::Account(_) | Work::Sign(_)) => {
                 tracing::error!(run = %id, "its receipt will be tried again: {error}");
                 return self.stall(task, AFTER_A_PANIC);
             }
             (Err(error), Work::MakeSpares(_) | Work::KeepSpare(..))
-                if !(matches!(error, Setback::Passing(_)) && self.may_need_spares(id)) =>
+                if !(matches!(error, TaskError::Transient(_)) && self.may_need_spares(id)) =>
             {
                 tracing::error!(run = %id, "a chunk in doubt gets no spare copy of its slices: {error}");
                 self.spares_made(id, Vec::new());
             }
             (Err(error), Work::Account(_) | Work::Sign(_))
-            | (Err(error @ Setback::Passing(_)), _) => {
+            | (Err(error @ TaskError::Transient(_)), _) => {
                 tracing::warn!(run = %id, "a task will be tried again: {error}");
                 return self.stall(task, TASK_RETRY_DELAY);
             }
@@ -352,13 +352,16 @@ impl Proving {
                 tracing::warn!(run = %id, "a chunk cannot be replayed early: {error}");
                 self.with_run(id, accountable::Run::adjourn);
             }
-            (Err(error @ (Setback::LostKey(key, _) | Setback::Unreadable(Some(key), _))), _) => {
+            (
+                Err(error @ (TaskError::LostKey(key, _) | TaskError::Unreadable(Some(key), _))),
+                _,
+            ) => {
                 return match self.recall_key(&task, key) {
                     true => self.stall(task, key_recalls::BETWEEN_TRIES),
                     false => self.lacks_key(task, key.digest, error),
                 };
             }
-            (Err(Setback::Unreadable(None, what)), _) => return self.cannot_read(task, what),
+            (Err(TaskError::Unreadable(None, what)), _) => return self.cannot_read(task, what),
             // Without its audit the receipt would pay a liar, or leave honest workers unpaid.
             (Err(error), Work::Audit(audit)) => {
                 tracing::error!(run = %id, "its audit will be tried again: {error}");
@@ -366,7 +369,7 @@ impl Proving {
                 self.try_again(AFTER_A_PANIC, task, false);
                 return self.start_what_waits();
             }
-            (Err(error @ Setback::Lost(_)), _) => {
+            (Err(error @ TaskError::Lost(_)), _) => {
                 self.put_off_trials(&task);
                 self.leave_doubt_to_audit(&task);
                 self.fail_unless_spared(&task, error);
@@ -377,7 +380,7 @@ impl Proving {
         self.retire(task.number);
     }
 
-    fn fail_unless_spared(&mut self, task: &Task, error: Setback) {
+    fn fail_unless_spared(&mut self, task: &Task, error: TaskError) {
         let is_spared = match &task.work {
             Work::Compute(it) => it.computation.is_only_for_evidence(),
             work => matches!(work, Work::AwaitKey(_) | Work::Judge(_)),
@@ -469,7 +472,7 @@ impl Proving {
 
     /// Whether too many terms have ended in a panic while this run was handled.
     pub(crate) fn has_struck_out(&self, run: Id) -> bool {
-        self.journals.get(&run).is_some_and(|journal| journal.record.strikes > STRIKES_ALLOWED)
+        self.journals.get(&run).is_some_and(|journal| journal.record.poison_jobs > STRIKES_ALLOWED)
     }
 
     pub(crate) fn journals(&self) -> BTreeSet<Id> {

@@ -8,7 +8,7 @@ use shardproof_protocol::Id;
 
 use super::{Event, Proving, TASK_RETRY_DELAY, Task, Work};
 use crate::records::{key, put};
-use crate::setback::Setback;
+use crate::task_error::TaskError;
 use crate::time::{SECOND, Time};
 
 /// A change of leader adds at most this to the wait.
@@ -34,7 +34,7 @@ impl Proving {
                 self.try_again(BETWEEN_AUDITS, task, false);
                 self.start_what_waits();
             }
-            _ if is_overdue => self.finished(task, Err(Setback::Lost(what))),
+            _ if is_overdue => self.finished(task, Err(TaskError::Lost(what))),
             _ => self.stall(task, TASK_RETRY_DELAY),
         }
     }

@@ -25,7 +25,7 @@ pub struct Places {
 
 /// Which of a request's inputs its worker is taken to have.
 #[derive(Clone, Copy)]
-pub(crate) struct Held {
+pub(crate) struct HeldInputs {
     pub keys: bool,
     pub slices: bool,
 }
@@ -117,7 +117,12 @@ impl Places {
 
     /// The same for an order, with no place in the store for what the worker holds. Naming and signing
     /// those at every barrier would cost the leader more than all else about a request.
-    pub(crate) fn for_worker(&self, chunk: u32, kinds: &[InputKind], held: Held) -> Vec<Source> {
+    pub(crate) fn for_worker(
+        &self,
+        chunk: u32,
+        kinds: &[InputKind],
+        held: HeldInputs,
+    ) -> Vec<Source> {
         let slices =
             self.of_chunk(chunk).expect("a chunk is asked only once its slices are stored");
         let bare = |digest, bytes| Source { digest, key: String::new(), bytes };

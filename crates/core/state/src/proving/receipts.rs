@@ -15,7 +15,9 @@ use super::{
     tasks::{Account, Issued, Sign, Work},
 };
 use crate::ledger::Unpaid;
-use crate::records::{Due, FeedHead, Journal, Lookup, Shelf, Shelved, Stored, encode, key, put};
+use crate::records::{
+    ArchiveBatch, BatchContents, Due, FeedHead, Journal, Lookup, Stored, encode, key, put,
+};
 
 /// By how many receipts the archive may lag, before no more are drawn up.
 const ARCHIVE_LAG: u64 = 1024;
@@ -313,10 +315,10 @@ impl Proving {
     /// The oldest receipts, if `keep` would be left. One that is lost stays where it can be put
     /// back, so once it is mended it may be far older than the rest.
     pub fn due_receipts(&self, keep: u64) -> Option<Due> {
-        let size = Shelf::size(self.sound_receipts().count() as u64, keep)?;
+        let size = ArchiveBatch::size(self.sound_receipts().count() as u64, keep)?;
         let end = self.sound_receipts().next()?.0 + size;
         let records = self.sound_receipts().take_while(|(number, _)| *number < end).count();
-        Some(Due { shelved: Shelved::Receipts { end }, records })
+        Some(Due { contents: BatchContents::Receipts { end }, records })
     }
 
     /// What the archive keeps of the receipts below `end`.

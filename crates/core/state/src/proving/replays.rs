@@ -15,7 +15,7 @@ use super::{
 };
 use crate::{
     records::{Replayed, key, put},
-    setback::Setback,
+    task_error::TaskError,
     time::{SECOND, Time},
 };
 
@@ -84,10 +84,10 @@ impl Proving {
         }
     }
 
-    pub(super) fn turn_failed(&mut self, audit: &Audit, error: Setback) {
+    pub(super) fn turn_failed(&mut self, audit: &Audit, error: TaskError) {
         tracing::warn!(run = %audit.run, "a turn of its audit will be tried again: {error}");
-        let delay = if matches!(error, Setback::Bug(_)) { AFTER_A_PANIC } else { AFTER_AN_ERROR };
-        let is_unreadable = matches!(error, Setback::Unreadable(None, _));
+        let delay = if matches!(error, TaskError::Bug(_)) { AFTER_A_PANIC } else { AFTER_AN_ERROR };
+        let is_unreadable = matches!(error, TaskError::Unreadable(None, _));
         let is_overdue = audit.is_overdue || is_unreadable && self.has_long_been_unread(audit.run);
         self.replays.add(self.now + delay, Audit { is_overdue, ..audit.clone() });
         self.replays.end_turn(audit.run, false);

@@ -14,9 +14,9 @@ use shardproof_writes::Write;
 
 use super::{
     Acceptance, Event, Move, Proving,
+    allowlists::Allowlist,
     bodies::{Bodies, Care},
     places::Places,
-    rolls::Roll,
     tasks::{Compute, Load, Task, Work},
 };
 use crate::{
@@ -50,7 +50,7 @@ pub struct Live {
     /// The chunks whose slices this leader has copied.
     pub spares: BTreeSet<u32>,
     /// Whom it asks, once liars have spoiled it twice.
-    pub roll: Option<Roll>,
+    pub roll: Option<Allowlist>,
     workload: Workload,
     pub slice_bytes: Vec<u64>,
     /// Whether workers may have answered its open barrier for an earlier leader.
@@ -245,7 +245,7 @@ impl Proving {
             self.insert(run, places).is_resumed = true;
             self.with_run(id, |run| {
                 run.acknowledge();
-                convicts.into_iter().for_each(|convict| run.strike(convict));
+                convicts.into_iter().for_each(|convict| run.evict(convict));
             });
         }
     }

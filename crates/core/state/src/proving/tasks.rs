@@ -23,8 +23,8 @@ use crate::{
     instruments::Instruments,
     proofs::Proved,
     records::{DoubtRecord, FeedHead, Journal, Manifest, Replayed, RunInputs, Stored},
-    setback::KeyName,
     spec::RunSpec,
+    task_error::KeyName,
     time::Time,
 };
 

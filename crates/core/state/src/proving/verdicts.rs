@@ -9,7 +9,7 @@ use super::{
     Event, Proving,
     tasks::{Task, Work},
 };
-use crate::records::{Convict, Shelf, VerdictRecord, Verdicts, encode, key};
+use crate::records::{ArchiveBatch, Convict, VerdictRecord, Verdicts, encode, key};
 
 /// A verdict whose evidence is durable.
 pub struct Conviction {
@@ -71,7 +71,7 @@ impl Proving {
             self.emit(Event::Convicted(record));
             for id in self.runs.keys().copied().collect::<Vec<_>>() {
                 self.with_run(id, |it| {
-                    it.strike(worker);
+                    it.evict(worker);
                     if id != *run {
                         it.hear_verdict();
                     }
@@ -120,13 +120,16 @@ impl Proving {
     /// The oldest verdicts of the metadata store, if they fill a page. They stay until the runs that
     /// began before them have their receipts, so that those runs need no page to know their convicts.
     /// A run that lacks a key may never have one, and is not waited for. Nor is a long replay.
-    pub fn verdict_shelf(&self) -> Option<Shelf> {
+    pub fn verdicts_to_archive(&self) -> Option<ArchiveBatch> {
         let earlier = self.verdicts.runs_before_next_page(|| self.journals())?;
         let is_paid = |run| !self.journals.contains_key(run) || self.audits.unsolved.contains(run);
         let is_slow = |run| self.lacks_a_key(run) || self.is_replayed_in_turns(run);
         let slow = self.failures(is_slow);
         let is_excused = |run| is_slow(run) || self.follows(run, &slow);
-        earlier.iter().all(|run| is_paid(run) || is_excused(*run)).then(|| self.verdicts.shelf())
+        earlier
+            .iter()
+            .all(|run| is_paid(run) || is_excused(*run))
+            .then(|| self.verdicts.archive_batch())
     }
 
     /// That page is in the archive. Verdicts that do not fit in the first commit follow it, or are

@@ -13,7 +13,7 @@ use shardproof_protocol::{Address, Id};
 use shardproof_writes::Write;
 
 use super::receipt::none_at_the_end;
-use super::{Convict, Shelf, Shelved, VerdictRecord, decode, encode, key, put};
+use super::{ArchiveBatch, BatchContents, Convict, VerdictRecord, decode, encode, key, put};
 
 /// So many numbers of the feed make one record of the archive.
 pub const VERDICTS_A_PAGE: u64 = 512;
@@ -199,10 +199,10 @@ impl Verdicts {
     }
 
     /// The next page, which must be full.
-    pub fn shelf(&self) -> Shelf {
+    pub fn archive_batch(&self) -> ArchiveBatch {
         let page = Vec::from_iter(self.recent.range(numbers(self.pages)).map(|(_, pair)| pair));
         let records = vec![(key::verdict_page(self.pages), encode(&page))];
-        Shelf { shelved: Shelved::Verdicts { page: self.pages }, records }
+        ArchiveBatch { contents: BatchContents::Verdicts { page: self.pages }, records }
     }
 
     /// The page is in the archive. Returns the keys that the metadata store no longer needs.

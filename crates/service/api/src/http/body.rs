@@ -16,7 +16,7 @@ use tokio::time::timeout;
 
 use super::error::{Answer, Refused, refuse};
 use super::{Api, auth::Tenant};
-use crate::intake::{Held, Incoming, Pieces};
+use crate::intake::{BodyPermit, Incoming, Pieces};
 
 /// Enough for 200,000 public inputs, or the names of 100,000 slices.
 const MAX_JSON_BYTES: u64 = 16 << 20;
@@ -68,7 +68,7 @@ impl<S: Sync> FromRequest<S> for Incoming {
 }
 
 /// A tenant's JSON body, whatever its content type says, and its share of the tenant's allowance.
-pub struct JsonBody<T>(pub T, pub Held);
+pub struct JsonBody<T>(pub T, pub BodyPermit);
 
 impl<T: DeserializeOwned> FromRequest<Api> for JsonBody<T> {
     type Rejection = Refused;
@@ -80,7 +80,7 @@ impl<T: DeserializeOwned> FromRequest<Api> for JsonBody<T> {
 }
 
 /// The same, before it is parsed.
-pub struct JsonText(pub Bytes, pub Held);
+pub struct JsonText(pub Bytes, pub BodyPermit);
 
 impl FromRequest<Api> for JsonText {
     type Rejection = Refused;

@@ -144,7 +144,11 @@ async fn retire(
     Moment(seen): Moment,
 ) -> Answer<Json<Vec<CircuitInfo>>> {
     let leader = api.node.leader()?;
-    api.intake.allowances.of(&tenant).turnstile.pass(&leader, circuit.into(), seen.as_deref())?;
+    api.intake.allowances.of(&tenant).sequence_guard.pass(
+        &leader,
+        circuit.into(),
+        seen.as_deref(),
+    )?;
     leader.retire(&tenant, circuit).await?;
     Ok(Json(api.intake.registrar.list(&leader, &tenant).await?))
 }
@@ -193,7 +197,7 @@ async fn get_cut_key(
     let leader = api.node.leader()?;
     let key = leader.circuit(&tenant, circuit).await?;
     let bytes = shardproof_prover::Cut::of(&key).held_bytes();
-    let encoded = leader.shop.compute(move || key.to_bytes().into()).map_err(store_error);
+    let encoded = leader.resources.compute(move || key.to_bytes().into()).map_err(store_error);
     Ok(api.intake.allowances.of(&tenant).answer(bytes, encoded).await?)
 }
 
@@ -210,7 +214,7 @@ async fn get_shard(
     let leader = api.node.leader()?;
     let key = leader.circuit(&tenant, circuit).await?;
     let chunk = chunk_key(&key, chunk)?;
-    let shard = async { leader.shop.key(chunk.shard).await.map_err(store_error) };
+    let shard = async { leader.resources.key(chunk.shard).await.map_err(store_error) };
     Ok(api.intake.allowances.of(&tenant).answer(chunk.shard_bytes, shard).await?)
 }
 

@@ -12,7 +12,7 @@ use axum::response::{IntoResponse, Response};
 use axum::{BoxError, Json, body::Body};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
-use shardproof_coordinator::{Leader, Workshop, evidence, records::FeedHead};
+use shardproof_coordinator::{Leader, Resources, evidence, records::FeedHead};
 use shardproof_digest::Digest;
 use shardproof_protocol::api::{
     ApiError, ErrorCode, NumberedReceipt, Receipt, ReceiptCursor, VerdictSummary,
@@ -118,20 +118,20 @@ async fn get_evidence(
         let others = other_cells(&api, caller.tenant().map(|_| api.node.cell()).or(named.cell));
         return evidence_elsewhere(&api, others.await?, digest, &headers).await;
     }
-    let shop = &leader.shop;
-    let size = read_evidence(shop, digest, evidence::size(shop, digest)).await?;
-    let bundle = read_evidence(shop, digest, evidence::assemble(shop, digest));
+    let resources = &leader.resources;
+    let size = read_evidence(resources, digest, evidence::size(resources, digest)).await?;
+    let bundle = read_evidence(resources, digest, evidence::assemble(resources, digest));
     Ok(allowance.answer(size, bundle).await?.into_response())
 }
 
 /// Nobody is told to wait for a bundle that a restore has given up.
 async fn read_evidence<T>(
-    shop: &Workshop,
+    resources: &Resources,
     digest: Digest,
     read: impl Future<Output = anyhow::Result<T>>,
 ) -> Result<T, ApiError> {
     match read.await {
-        Err(loss) if evidence::is_given_up(shop, digest, &loss).await => {
+        Err(loss) if evidence::is_given_up(resources, digest, &loss).await => {
             let why = format!(
                 "a restore gave up the evidence {digest}. Its verdict stands, and a judge or a \
                  later backup may have the bundle"
@@ -272,7 +272,7 @@ async fn comes_before(
     };
     Ok(match named {
         Some(named) if named == digest => true,
-        Some(_) if digest != Receipt::stand_in(leader.shop.cell, number - 1).digest() => false,
+        Some(_) if digest != Receipt::stand_in(leader.resources.cell, number - 1).digest() => false,
         _ => read(number - 1).await?.is_some_and(|(_, it)| it.digest == digest),
     })
 }
@@ -309,7 +309,7 @@ fn verdicts(
     caller: Caller,
     from: u64,
 ) -> impl Stream<Item = Result<VerdictSummary, ApiError>> {
-    let cell = leader.shop.cell;
+    let cell = leader.resources.cell;
     let page = move |from| {
         let leader = leader.clone();
         async move { leader.verdicts(from, VERDICTS_A_PAGE).await }

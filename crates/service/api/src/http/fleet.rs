@@ -65,7 +65,7 @@ async fn readiness(
         return Ok(([(TERM, 0)], "routing\n"));
     }
     let leader = api.node.leader()?;
-    leader.check_pulse().await?;
+    leader.check_heartbeat().await?;
     Ok(([(TERM, leader.epoch)], "leading\n"))
 }
 

@@ -37,7 +37,7 @@ pub fn routes() -> Router<Api> {
 /// A standby counts only its own use of the bucket, so a sum over all of them is the service's.
 async fn scrape(State(api): State<Api>, _: Operator) -> String {
     let cells = join_all(api.cells.nodes().iter().map(cell)).await;
-    let now = api.node.shop.host.wall_clock().as_secs() as i64;
+    let now = api.node.resources.host.wall_clock().as_secs() as i64;
     let remaining = api.certificate.as_ref().map(|certificate| certificate.expiry() - now);
     page(cells, remaining).expect("every name is valid")
 }

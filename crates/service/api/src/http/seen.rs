@@ -32,5 +32,5 @@ impl<S: Sync> FromRequestParts<S> for Moment {
 #[utoipa::path(get, path = "/v1/seen", tag = "circuits",
     responses((status = OK, body = String, content_type = "text/plain", description = "The header's value")))]
 async fn get_moment(State(api): State<Api>, Tenant(tenant): Tenant) -> Answer<String> {
-    Ok(api.intake.allowances.of(&tenant).turnstile.moment(&api.node.leader()?))
+    Ok(api.intake.allowances.of(&tenant).sequence_guard.moment(&api.node.leader()?))
 }

@@ -30,7 +30,11 @@ async fn set_spans(
     JsonBody(settings, _memory): JsonBody<SpanSettings>,
 ) -> Answer<Json<Spanning>> {
     let leader = api.node.leader()?;
-    api.intake.allowances.of(&tenant).turnstile.pass(&leader, settings.into(), seen.as_deref())?;
+    api.intake.allowances.of(&tenant).sequence_guard.pass(
+        &leader,
+        settings.into(),
+        seen.as_deref(),
+    )?;
     Ok(Json(leader.set_spans(&tenant, settings).await?))
 }
 

@@ -1,7 +1,7 @@
 //! How much of the coordinator one tenant's calls may take. Most of those beyond that wait.
 
 mod memory;
-mod turnstile;
+mod sequence_guard;
 
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
@@ -12,8 +12,8 @@ use shardproof_slicing::Slicer;
 use tokio::sync::Semaphore;
 
 use self::memory::Pool;
-pub use self::memory::{Held, Memory, shrink};
-use self::turnstile::Turnstile;
+pub use self::memory::{BodyPermit, Memory, shrink};
+use self::sequence_guard::SequenceGuard;
 use super::order::Line;
 
 const MEMORY_BYTES: u64 = 128 << 20;
@@ -25,7 +25,7 @@ pub const CARRIED_BYTES: usize = 512 << 20;
 /// An answer that counts until its last byte has been sent.
 struct Counted {
     blob: Bytes,
-    _memory: Held,
+    _memory: BodyPermit,
 }
 
 impl AsRef<[u8]> for Counted {
@@ -47,7 +47,7 @@ pub struct Allowance {
     answers: Memory,
     reads: Arc<Semaphore>,
     pub(super) slicer: Slicer,
-    pub(crate) turnstile: Arc<Turnstile>,
+    pub(crate) sequence_guard: Arc<SequenceGuard>,
     pub(super) line: Arc<Line>,
     /// Held while a calculator is received and stored, which is whole in memory.
     pub(super) calculator: Memory,
@@ -76,7 +76,7 @@ impl Allowance {
     }
 
     /// For so many bytes that wait to be read, in whatever form.
-    pub fn room_for_unread(&self, bytes: u64) -> Result<Held, ApiError> {
+    pub fn room_for_unread(&self, bytes: u64) -> Result<BodyPermit, ApiError> {
         self.answers.try_take(bytes).ok_or_else(|| {
             let message = "too many large answers wait to be read";
             ApiError::new(ErrorCode::QueueFull, message).retry_after(1000)
@@ -115,7 +115,7 @@ impl Allowances {
                 answers,
                 reads: reads.into(),
                 slicer,
-                turnstile: Arc::default(),
+                sequence_guard: Arc::default(),
                 line: Arc::default(),
                 calculator: self.calculators.share(),
             }

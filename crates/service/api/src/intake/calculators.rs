@@ -203,7 +203,7 @@ impl Calculators {
                 thread = share.threads.acquire() => thread,
                 spare = share.spare_thread.acquire() => spare,
             };
-            humbly(work).await.map_err(refusal)
+            spawn_low_priority(work).await.map_err(refusal)
         }
     }
 
@@ -221,7 +221,7 @@ impl Calculators {
             let evicted = OptionFuture::from(room.lease.as_ref().map(Lease::evicted));
             let (interest, work) = (Interest::default(), work.clone());
             let wanted = interest.wanted();
-            let mut done = pin!(humbly(move || work(room, &wanted)));
+            let mut done = pin!(spawn_low_priority(move || work(room, &wanted)));
             tokio::select! {
                 biased;
                 done = &mut done => return Ok(done.flatten()),
@@ -282,7 +282,9 @@ impl Calculators {
 }
 
 /// Runs `work` on a thread of low priority, which the threads that it starts inherit.
-async fn humbly<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> Result<T, Error> {
+async fn spawn_low_priority<T: Send + 'static>(
+    work: impl FnOnce() -> T + Send + 'static,
+) -> Result<T, Error> {
     let (result, done) = oneshot::channel();
     let started = std::thread::Builder::new().name("calculator".into()).spawn(|| {
         // Elsewhere it would apply to the whole process.

@@ -61,7 +61,7 @@ impl Intake {
         let (digest, wasm) = blocking(|| (Digest::of(&wasm), wasm)).await;
         let calculator = self.calculators.compiled(tenant, digest, ready(Ok(wasm.clone()))).await?;
         calculator.check_len(key.witness_len).map_err(refusal)?;
-        self.allowances.of(tenant).turnstile.pass(&leader, circuit.into(), seen)?;
+        self.allowances.of(tenant).sequence_guard.pass(&leader, circuit.into(), seen)?;
         Ok(leader.set_calculator(tenant, circuit, digest, wasm).await?.into())
     }
 
@@ -101,7 +101,7 @@ impl Intake {
             // Without optimization, the copies of so large a future overflow a thread's stack.
             Box::pin(intake.calculate(leader, call, key, record, inputs)).await
         };
-        self.errands.run(name, work).await
+        self.single_flight.run(name, work).await
     }
 
     async fn calculate(

@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex, Weak};
 use std::time::Instant;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use shardproof_coordinator::{Workshop, keys::key_source, registrations::store_cut_key};
+use shardproof_coordinator::{Resources, keys::key_source, registrations::store_cut_key};
 use shardproof_digest::Digest;
 use shardproof_protocol::Source;
 use shardproof_prover::CutKey;
@@ -45,7 +45,7 @@ impl KeyCheck {
     /// Reads every blob of the circuit. A loss is an error unless a good copy was at hand to mend it.
     pub async fn run(
         &self,
-        shop: &Workshop,
+        resources: &Resources,
         memory: &Memory,
         key: &Arc<CutKey>,
     ) -> Result<(), Error> {
@@ -53,8 +53,8 @@ impl KeyCheck {
         let named = |bytes: Vec<u8>| (Digest::of(&bytes), bytes);
         let (cut, bytes) = blocking(move || named(whole.to_bytes())).await;
         let work = async {
-            store_cut_key(&shop.blobs, bytes.into()).await?;
-            read_all(shop, memory, self.circuit, key).await
+            store_cut_key(&resources.blobs, bytes.into()).await?;
+            read_all(resources, memory, self.circuit, key).await
         };
         self.unless_shared(cut, work).await
     }
@@ -76,18 +76,19 @@ impl KeyCheck {
 }
 
 async fn read_all(
-    shop: &Workshop,
+    resources: &Resources,
     memory: &Memory,
     circuit: Digest,
     key: &CutKey,
 ) -> Result<(), Error> {
     let check = |Source { digest, key, bytes }| async move {
         let _memory = memory.take(bytes).await;
-        shop.key_blobs.mend(&key, digest).await
+        resources.key_blobs.mend(&key, digest).await
     };
     let blobs: Vec<_> = key.chunks.iter().flat_map(|chunk| chunk.keys()).map(key_source).collect();
     stream::iter(blobs).map(Ok).try_for_each_concurrent(READS_AT_ONCE, check).await?;
-    sources::check(&shop.blobs, circuit, sources::rows(&key.verifying.relation, key.gates)).await
+    sources::check(&resources.blobs, circuit, sources::rows(&key.verifying.relation, key.gates))
+        .await
 }
 
 #[cfg(test)]

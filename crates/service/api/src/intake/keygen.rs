@@ -10,7 +10,7 @@ use std::{pin::pin, sync::Arc, time::Duration};
 
 use futures::future::{BoxFuture, Shared, maybe_done, try_join};
 use shardproof_coordinator::Leader;
-use shardproof_kernels::{Brake, unless_stopped};
+use shardproof_kernels::{CancelToken, unless_stopped};
 use shardproof_protocol::api::{ApiError, ErrorCode};
 use shardproof_prover::{Appetite, Cut, narrowed};
 use shardproof_slicing::blocking;
@@ -200,7 +200,7 @@ async fn until<T: Send + 'static>(
     threads: usize,
     work: impl FnOnce() -> T + Send + 'static,
 ) -> Result<Option<T>, ApiError> {
-    let brake = Brake::default();
+    let brake = CancelToken::default();
     let pool = brake.pool(threads).map_err(store_error)?;
     // Running jobs come first. On other systems this would apply to the whole process.
     #[cfg(target_os = "linux")]

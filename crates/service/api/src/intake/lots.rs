@@ -254,7 +254,7 @@ impl Stated<'_> {
             Some(pilot) => Some(pilot.examiner),
             None => {
                 let read = key.chunks.iter().map(|it| it.shard).collect::<Vec<_>>();
-                let read = stream::iter(read).then(|shard| leader.shop.key(shard));
+                let read = stream::iter(read).then(|shard| leader.resources.key(shard));
                 let shards: Vec<_> = read.try_collect().await.map_err(store_error)?;
                 blocking(move || Examiner::new(&shards).map(Arc::new)).await
             }

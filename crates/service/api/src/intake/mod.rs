@@ -7,7 +7,6 @@
 mod allowance;
 mod calculators;
 mod compiled;
-mod errands;
 mod incoming;
 mod inputs;
 mod key_check;
@@ -22,6 +21,7 @@ mod reader;
 mod registrar;
 mod rooms;
 mod setups;
+mod single_flight;
 mod spans;
 mod spool;
 mod submission;
@@ -46,14 +46,14 @@ use shardproof_protocol::api::{ApiError, ErrorCode, JobStatus};
 use shardproof_slicing::{Slicer, blocking};
 
 use allowance::Memory;
-pub(crate) use allowance::{Allowance, Allowances, Held};
+pub(crate) use allowance::{Allowance, Allowances, BodyPermit};
 pub use incoming::{Incoming, Pieces};
 pub use keygen::choose_cut;
 pub use naming::Wishes;
 use registrar::Registrar;
 pub use setups::Setups;
 pub use spool::Spools;
-use upload::Progress;
+use upload::UploadProgress;
 pub use window::Window;
 
 /// Beyond so many the stalest is forgotten, and its slices are read back if it is used again.
@@ -91,12 +91,12 @@ pub struct Intake {
     pub allowances: Arc<Allowances>,
     node: Node,
     calculators: Arc<calculators::Calculators>,
-    errands: errands::Errands<inputs::Call, JobStatus>,
-    spans: errands::Errands<spans::Call, ()>,
+    single_flight: single_flight::SingleFlight<inputs::Call, JobStatus>,
+    spans: single_flight::SingleFlight<spans::Call, ()>,
     expiry: Duration,
     spools: Spools,
     window: Arc<Window>,
-    uploads: Mutex<BTreeMap<Id, Arc<Progress>>>,
+    uploads: Mutex<BTreeMap<Id, Arc<UploadProgress>>>,
 }
 
 impl Intake {
@@ -115,7 +115,7 @@ impl Intake {
                 config.slicing_threads,
                 config.calculator_memory_mib,
             ),
-            errands: Default::default(),
+            single_flight: Default::default(),
             spans: Default::default(),
             expiry: Duration::from_secs(config.spool_expiry),
             spools,
@@ -131,7 +131,7 @@ impl Intake {
             allowances: self.allowances.clone(),
             node,
             calculators: self.calculators.clone(),
-            errands: Default::default(),
+            single_flight: Default::default(),
             spans: Default::default(),
             expiry: self.expiry,
             spools: self.spools.clone(),
@@ -151,7 +151,7 @@ impl Intake {
         loop {
             tokio::time::sleep(Duration::from_secs(1)).await;
             let ended = self.ended().await.unwrap_or_default();
-            let is_stale = |id: &Id, progress: &Arc<Progress>| {
+            let is_stale = |id: &Id, progress: &Arc<UploadProgress>| {
                 Arc::strong_count(progress) == 1
                     && (progress.idle_for() >= self.expiry || ended.contains(id))
             };
@@ -197,7 +197,7 @@ impl Intake {
         batch: u64,
         log_chunk: u8,
         epoch: u64,
-    ) -> Arc<Progress> {
+    ) -> Arc<UploadProgress> {
         let mut uploads = self.uploads();
         if let Some(known) = uploads.get(&id).filter(|known| known.epoch >= epoch) {
             return known.clone();
@@ -211,21 +211,21 @@ impl Intake {
             discard(&self.node, stalest.and_then(|id| uploads.remove(&id)));
         }
         let turn = self.allowances.of(tenant).line.join(batch, id);
-        uploads.entry(id).or_insert(Progress::new(tenant, epoch, log_chunk, turn)).clone()
+        uploads.entry(id).or_insert(UploadProgress::new(tenant, epoch, log_chunk, turn)).clone()
     }
 
     fn forget(&self, id: Id) {
         discard(&self.node, self.uploads().remove(&id));
     }
 
-    fn uploads(&self) -> std::sync::MutexGuard<'_, BTreeMap<Id, Arc<Progress>>> {
+    fn uploads(&self) -> std::sync::MutexGuard<'_, BTreeMap<Id, Arc<UploadProgress>>> {
         self.uploads.lock().expect("no holder panics")
     }
 }
 
 /// Deleting a gigabyte takes a while, and nobody need wait for it.
 fn discard(node: &Node, garbage: impl Send + 'static) {
-    node.shop.host.spawn_blocking(Default::default(), Box::new(|| drop(garbage)));
+    node.resources.host.spawn_blocking(Default::default(), Box::new(|| drop(garbage)));
 }
 
 fn bad_request(message: impl ToString) -> ApiError {

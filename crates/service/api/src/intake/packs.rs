@@ -20,7 +20,7 @@ use shardproof_store::pack_check;
 use tokio::sync::{Notify, Semaphore, mpsc};
 use tokio::time::{sleep, timeout};
 
-use super::{Held, store_error};
+use super::{BodyPermit, store_error};
 
 /// A pack of sparse slices takes no more once it has this many bytes, so that a full-size batch has
 /// one. Other uploads need many packs, and smaller writes of them hold up less.
@@ -35,7 +35,7 @@ const LONGEST_OPEN: Duration = Duration::from_secs(3);
 /// Ends when a pack is durable, or its write has failed.
 pub type Written = Shared<BoxFuture<'static, Result<(), ApiError>>>;
 /// The slices of one pack, each with its share of memory. It ends when the pack is to be written.
-pub type Arrivals = mpsc::UnboundedReceiver<(Slice, Held)>;
+pub type Arrivals = mpsc::UnboundedReceiver<(Slice, BodyPermit)>;
 /// A slice, and where it lies.
 pub type Placed = (SliceName, SliceRef);
 
@@ -46,7 +46,7 @@ pub struct Packer {
 }
 
 struct Open {
-    slices: mpsc::UnboundedSender<(Slice, Held)>,
+    slices: mpsc::UnboundedSender<(Slice, BodyPermit)>,
     bytes: u64,
     awaited: Arc<Notify>,
     written: Written,
@@ -62,7 +62,7 @@ impl Packer {
     pub fn add<F: Future<Output = Result<(), ApiError>> + Send + 'static>(
         self: &Arc<Self>,
         slice: Slice,
-        memory: Held,
+        memory: BodyPermit,
         is_sparse: bool,
         write: impl FnOnce(Arrivals) -> F,
     ) -> Written {

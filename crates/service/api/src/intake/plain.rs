@@ -107,9 +107,10 @@ pub(super) fn shard(
     upload: &Upload,
     chunk: u32,
 ) -> impl Future<Output = Result<Shard, ApiError>> + use<> {
-    let (shop, shard) = (upload.leader.shop.clone(), upload.key.chunks[chunk as usize].shard);
+    let (resources, shard) =
+        (upload.leader.resources.clone(), upload.key.chunks[chunk as usize].shard);
     async move {
-        let bytes = shop.key(shard).await.map_err(store_error)?;
+        let bytes = resources.key(shard).await.map_err(store_error)?;
         blocking(move || Shard::from_bytes(&bytes)).await.map_err(store_error)
     }
 }

@@ -228,7 +228,7 @@ impl Registrar {
         let turns = self.turns(tenant);
         let _turn = turns.checking.lock().await;
         leader.claim_keys(tenant, key.chunks.iter().map(|it| keys::key(it.shard)).collect()).await;
-        match check.run(&leader.shop, &self.checking, key).await {
+        match check.run(&leader.resources, &self.checking, key).await {
             Err(error) if !error.needs_mending() => Err(store_error(error)),
             checked => Ok(checked.err()),
         }

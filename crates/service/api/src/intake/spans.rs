@@ -120,7 +120,7 @@ async fn manifest(
     batch: u64,
     part: KeptRecord,
 ) -> Result<Manifest, ApiError> {
-    let read = part.manifest.salvage(&leader.shop.blobs).await;
+    let read = part.manifest.salvage(&leader.resources.blobs).await;
     forgo_if_unreadable(leader, tenant, batch, read.as_ref().err()).await?;
     match read.map_err(store_error)? {
         Some(manifest) => Ok(manifest),

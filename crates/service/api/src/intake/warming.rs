@@ -58,7 +58,7 @@ impl Intake {
         list.truncate(KEPT);
         let draft = Some((leader.epoch, folders(&list)));
         if *posted != draft
-            && let Some(term) = leader.shop.archive.term()
+            && let Some(term) = leader.resources.archive.term()
         {
             term.post(NOTICE, encode(&list)).await.map_err(store_error)?;
             *posted = draft;
@@ -78,7 +78,7 @@ impl Intake {
             if self.node.leader().is_ok() {
                 return Ok(());
             }
-            let (blobs, [first, second]) = (self.node.blobs().hasty(), record.blobs());
+            let (blobs, [first, second]) = (self.node.blobs().allow_missing(), record.blobs());
             let file = async {
                 match blobs.get(&first, record.digest).await {
                     Err(_) => blobs.get(&second, record.digest).await.map_err(passing),

@@ -5,7 +5,7 @@ use std::{path::PathBuf, time::Duration};
 use anyhow::{Context, Result};
 use serde_json::json;
 use shardproof_coordinator::{host::OperatingSystem, opening};
-use shardproof_store::SeenMarks;
+use shardproof_store::HighWaterMark;
 
 use super::coordinator::seen_marks_file;
 use crate::options::StoreOptions;
@@ -32,7 +32,7 @@ pub fn run(args: Args, output: Output) -> Result<Outcome> {
     let found = async {
         let (metadata, blobs) = store.open().await.context("cannot open the stores")?;
         let seen_marks = seen_marks_file(args.seen_marks, &store.dir);
-        let seen = SeenMarks::load(&seen_marks, &store.bucket_address());
+        let seen = HighWaterMark::load(&seen_marks, &store.bucket_address());
         let found = opening::found(&*metadata, &blobs, &OperatingSystem, seen);
         let why =
             "the metadata store does not answer, or a coordinator leads on it with another bucket";

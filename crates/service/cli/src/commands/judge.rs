@@ -1,8 +1,8 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
-use shardproof_market::Counter;
-use shardproof_market::judge::{self, Clerk, Config};
+use shardproof_market::MarketClient;
+use shardproof_market::judge::{self, Config, ReplayProcess};
 use shardproof_protocol::Identity;
 use shardproof_relay::Url;
 use shardproof_system::KeyFile;
@@ -43,9 +43,9 @@ pub fn run(args: Args) -> Result<Outcome> {
         contract: args.deployment.contract()?,
         key: Identity::load(&args.key)?,
         max_fee: args.fees.max_fee_gwei,
-        market: Counter::new(&args.market_url)?,
+        market: MarketClient::new(&args.market_url)?,
         dir: args.dir,
-        clerk: Clerk::new(std::env::current_exe()?, args.service.variables())?,
+        replay_process: ReplayProcess::new(std::env::current_exe()?, args.service.variables())?,
         period: args.pace.poll_every,
     };
     until_stopped(judge::run(config))?.transpose().and(Ok(Outcome::Yes))

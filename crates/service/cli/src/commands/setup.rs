@@ -7,7 +7,7 @@ use shardproof_ceremony::{Ptau, Trust, import_ptau};
 use shardproof_circuit::MAX_GATES;
 use shardproof_digest::Digest;
 use shardproof_prover::{Scheme, Setup};
-use shardproof_system::files::{Draft, PUBLIC};
+use shardproof_system::files::{PUBLIC, PendingFile};
 
 use crate::output::{Outcome, Output};
 use crate::provenance::Provenance;
@@ -50,7 +50,8 @@ pub fn run(args: Args, output: Output) -> Result<Outcome> {
     let is_free =
         !args.out.exists() || Setup::open(&args.out).is_ok_and(|it| it.log_rows() == log_rows);
     ensure!(is_free, taken(&args.out));
-    let draft = Draft::new(&args.out, PUBLIC).with_context(|| format!("cannot write {out}"))?;
+    let draft =
+        PendingFile::new(&args.out, PUBLIC).with_context(|| format!("cannot write {out}"))?;
     if let Some(path) = &args.ptau {
         let trust = if args.unknown_ceremony { Trust::AnyCeremony } else { Trust::KnownCeremonies };
         let Ptau { hash, power, contributions } = import(path, log_rows, trust, draft.file.path())
@@ -82,7 +83,7 @@ pub fn run(args: Args, output: Output) -> Result<Outcome> {
 }
 
 /// A repeated command finds its own result there.
-fn finish(draft: Draft, out: &Path) -> Result<()> {
+fn finish(draft: PendingFile, out: &Path) -> Result<()> {
     if !out.exists() {
         return draft.create().with_context(|| format!("cannot write {}", out.display()));
     }

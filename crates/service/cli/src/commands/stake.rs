@@ -3,7 +3,9 @@ use std::time::UNIX_EPOCH;
 
 use anyhow::{Result, ensure};
 use serde_json::json;
-use shardproof_market::{Contract, Counter, Standing, U256, Wallet, ether, owner, parse_units};
+use shardproof_market::{
+    Contract, MarketClient, Standing, U256, Wallet, ether, owner, parse_units,
+};
 use shardproof_protocol::{Address, Identity};
 use shardproof_relay::Url;
 use shardproof_system::KeyFile;
@@ -144,8 +146,10 @@ async fn act(action: Action, output: Output) -> Result<Outcome> {
             status(&deployment.contract()?, market_url, worker.address()?, output).await
         }
         Action::Collect { worker, market_url, payment } => {
-            let ((contract, wallet), market) =
-                (payment.open(worker.notes())?, market_url.as_ref().map(Counter::new).transpose()?);
+            let ((contract, wallet), market) = (
+                payment.open(worker.notes())?,
+                market_url.as_ref().map(MarketClient::new).transpose()?,
+            );
             let (record, worker) = (worker.dir.join(RECORD_FILE), worker.address()?);
             if let Some(market) = market.as_ref().filter(|_| record.exists()) {
                 let reminded =
@@ -184,7 +188,7 @@ async fn status(
 ) -> Result<Outcome> {
     let terms = contract.terms().await?;
     let (state, paid) = (contract.worker(worker).await?, contract.paid(worker).await?);
-    let market = market.as_ref().map(Counter::new).transpose()?;
+    let market = market.as_ref().map(MarketClient::new).transpose()?;
     let posted = owner::posted(contract, market.as_ref(), worker).await?;
     let warn = |error: &anyhow::Error| {
         tracing::warn!("only the pay that the contract knows is shown: {error:#}")

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::Result;
 use rustix::process::{Resource, getrlimit};
 use serde_json::json;
-use shardproof_market::{Counter, keep_ticket};
+use shardproof_market::{MarketClient, keep_ticket};
 use shardproof_relay::Url;
 use shardproof_worker::{Config, Core, Departure, Limits, Logic, run_process};
 use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System};
@@ -109,7 +109,7 @@ pub fn run_wrapped<L: Logic>(
 ) -> Result<Outcome> {
     if let Some(market) = &args.market_url {
         let (worker, file) = (staking::key_in(&args.dir)?.address(), args.dir.join("ticket.json"));
-        keep_ticket(Counter::new(market)?, worker, file.clone())?;
+        keep_ticket(MarketClient::new(market)?, worker, file.clone())?;
         args.ticket = Some(file);
     }
     // Only Linux can keep a calculator's process from the key.

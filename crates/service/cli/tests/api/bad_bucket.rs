@@ -123,7 +123,7 @@ async fn a_passing_404_at_an_election_loses_no_circuit() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn while_marks_are_refused_proofs_are_served_and_soon_nothing_is_acknowledged() {
     let site = OnS3::start(SMALL).await;
-    let (service, hasty) = (&site.service, site.service.impatient("alice"));
+    let (service, allow_missing) = (&site.service, site.service.impatient("alice"));
     service.submit(0, 0).await.unwrap();
     let proof = service.proved(0, 0).await;
     service.await_receipts(1).await;
@@ -132,11 +132,12 @@ async fn while_marks_are_refused_proofs_are_served_and_soon_nothing_is_acknowled
 
     // What is acknowledged from here on would be lost unseen if etcd were rolled back.
     let mut batches = 1..;
-    eventually("a refusal", async || hasty.skip(batches.next().unwrap()).await.is_err()).await;
+    eventually("a refusal", async || allow_missing.skip(batches.next().unwrap()).await.is_err())
+        .await;
     assert!(log(site.coordinator()).contains("the bucket takes no mark"));
     site.coordinator().process.restart().unwrap();
     assert_eq!(service.proved(0, 0).await, proof);
-    assert!(hasty.skip(batches.start).await.is_err());
+    assert!(allow_missing.skip(batches.start).await.is_err());
 
     site.bucket.meddle(|_| None);
     service.alice.skip(batches.start).await.unwrap();

@@ -11,7 +11,7 @@ use shardproof_client::Client;
 use shardproof_lab::cluster::{Cluster, ClusterConfig, Role};
 use shardproof_lab::damage::Lone;
 use shardproof_local::process::Launch;
-use shardproof_store::{SeenMarks, StoreConfig};
+use shardproof_store::{HighWaterMark, StoreConfig};
 use shardproof_system::MARK_HEADER;
 
 use crate::common::Folder;
@@ -333,7 +333,7 @@ async fn a_coordinator_that_has_seen_a_rehearsal_does_not_stop_production() {
     site.coordinator().process.kill();
     let file = site.service.disk("seen-marks");
     let (seen, before) =
-        (SeenMarks::load(&file, &rehearsal.bucket_address()), fs::read(&file).ok());
+        (HighWaterMark::load(&file, &rehearsal.bucket_address()), fs::read(&file).ok());
     let blobs = rehearsal.open().await.unwrap().1;
     tokio::select! {
         never = seen.keep_up(&blobs, file.clone()) => never,
@@ -356,7 +356,7 @@ async fn nor_does_a_single_one_that_has_rehearsed_in_another_folder() {
         assert!(run_on(stores, &words).await.status.success());
     }
     let (seen, before) =
-        (SeenMarks::load(&file, &rehearsal.bucket_address()), fs::read(&file).ok());
+        (HighWaterMark::load(&file, &rehearsal.bucket_address()), fs::read(&file).ok());
     let blobs = rehearsal.open().await.unwrap().1;
     tokio::select! {
         never = seen.keep_up(&blobs, file.clone()) => never,

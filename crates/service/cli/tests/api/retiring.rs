@@ -9,7 +9,7 @@ use shardproof_lab::cluster::Role;
 use shardproof_lab::operator::check_evidence;
 use shardproof_protocol::api::ErrorCode;
 use shardproof_prover::CutKey;
-use shardproof_store::{Blobs, SeenMarks};
+use shardproof_store::{Blobs, HighWaterMark};
 use tokio::sync::Notify;
 
 use crate::bad_input::r1cs;
@@ -145,7 +145,7 @@ async fn a_backup_lacks_nothing_though_the_next_leader_retires_its_circuit() {
     let (service, (metadata, blobs)) = (&site.service, site.config.open().await.unwrap());
     let sum = service.register_sum("alice").await;
     service.submit(0, 0).await.unwrap();
-    let (has_written, seen) = (Arc::new(Notify::new()), SeenMarks::default());
+    let (has_written, seen) = (Arc::new(Notify::new()), HighWaterMark::default());
     let writes = has_written.clone();
     let to = Blobs::in_folder(service.folder.path("backup")).unwrap();
     let to = to.watched(move || writes.notify_one());

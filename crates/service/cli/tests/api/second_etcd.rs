@@ -8,7 +8,7 @@ use shardproof_coordinator::worth;
 use shardproof_lab::cluster::{Cluster, ClusterConfig, Role};
 use shardproof_lab::damage::Lone;
 use shardproof_protocol::api::JobState;
-use shardproof_store::{Blobs, REBUILT, Sealed, SeenMarks, StoreConfig, Term, Write};
+use shardproof_store::{Blobs, DurableLog, HighWaterMark, REBUILT, StoreConfig, Term, Write};
 
 use crate::lone::{OnS3, log, readiness, run_on, says};
 use crate::service::{SMALL, Shape, by, eventually};
@@ -94,9 +94,10 @@ async fn a_snapshot_that_is_later_than_the_marks_counts_as_a_rebuild_and_a_resta
         config.open().await.unwrap().0.lead("").await.unwrap()
     };
     let is_rebuilt = async |etcd: &Lone| {
-        let (term, seen) = (lead(etcd).await, SeenMarks::default());
+        let (term, seen) = (lead(etcd).await, HighWaterMark::default());
         let opened =
-            Sealed::open(term, blobs.clone(), worth, nonces.replace(nonces.get() + 1), seen).await;
+            DurableLog::open(term, blobs.clone(), worth, nonces.replace(nonces.get() + 1), seen)
+                .await;
         let (term, records) = opened.unwrap();
         let writes = vec![Write::Delete(REBUILT.into()), Write::Put("job".into(), vec![1])];
         term.commit(writes).await.unwrap();

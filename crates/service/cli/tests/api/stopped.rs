@@ -6,7 +6,7 @@ use std::time::SystemTime;
 
 use shardproof_coordinator::worth;
 use shardproof_lab::stores::Stores;
-use shardproof_store::{Blobs, Sealed, StoreConfig, Term, Write};
+use shardproof_store::{Blobs, DurableLog, StoreConfig, Term, Write};
 
 use crate::service::{Service, eventually};
 
@@ -64,7 +64,7 @@ impl Stopped<'_> {
     pub async fn forge(&self, key: &str, value: Vec<u8>) -> Option<Vec<u8>> {
         let (term, blobs) = (self.term.clone(), self.blobs.clone());
         let nonce = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_nanos();
-        let opened = Sealed::open(term, blobs, worth, nonce, <_>::default()).await;
+        let opened = DurableLog::open(term, blobs, worth, nonce, <_>::default()).await;
         let (term, mut records) = opened.unwrap();
         term.commit(vec![Write::Put(key.into(), value)]).await.unwrap();
         records.remove(key)

@@ -8,7 +8,7 @@ use axum::{Json, Router, http::StatusCode};
 use serde_json::{Value, json};
 use shardproof_lab::scratch::Scratch;
 use shardproof_lab::staking::{STAKE, Stage, until, within};
-use shardproof_market::{Counter, U256};
+use shardproof_market::{MarketClient, U256};
 
 use crate::node::hosted;
 use crate::pay::{expect_pay, restart_market, without_judges};
@@ -130,7 +130,7 @@ async fn a_post_that_is_mined_while_the_restarted_market_repeats_it_is_funded_on
     is_mined.store(true, SeqCst);
     // A market that has given up asking sends nothing either.
     let (counter, start) =
-        (Counter::new(&stage.market_url.parse().unwrap()).unwrap(), Instant::now());
+        (MarketClient::new(&stage.market_url.parse().unwrap()).unwrap(), Instant::now());
     until("it has gone on", async || {
         let has_had_time = looks.load(SeqCst) > 30 || start.elapsed().as_secs() > 20;
         Ok(has_had_time && !counter.pay(member.address).await?.posted.is_zero())

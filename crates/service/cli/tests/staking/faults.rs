@@ -7,7 +7,7 @@ use shardproof_digest::Digest;
 use shardproof_lab::process::Process;
 use shardproof_lab::scratch::Scratch;
 use shardproof_lab::staking::{Member, Stage, WINDOW_SECONDS, until, wallet, within};
-use shardproof_market::{Charge, Counter, Standing, U256, Vote, calls};
+use shardproof_market::{Charge, MarketClient, Standing, U256, Vote, calls};
 use shardproof_protocol::{Identity, Reply};
 use shardproof_system::KeyFile;
 
@@ -137,8 +137,8 @@ fn false_charge(victim: &Member) -> Charge {
     Charge { worker: victim.address, request, lie, signature, truth }
 }
 
-async fn await_admission(stage: &Stage, member: &Member) -> Counter {
-    let market = Counter::new(&stage.market_url.parse().unwrap()).unwrap();
+async fn await_admission(stage: &Stage, member: &Member) -> MarketClient {
+    let market = MarketClient::new(&stage.market_url.parse().unwrap()).unwrap();
     let has_ticket = async || market.ticket(member.address).await.and(Ok(true));
     until("it is admitted", has_ticket).await.unwrap();
     market

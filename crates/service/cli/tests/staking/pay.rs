@@ -8,7 +8,7 @@ use axum::http::{HeaderMap, Uri};
 use serde_json::{Value, json};
 use shardproof_lab::scratch::Scratch;
 use shardproof_lab::staking::{STAKE, Stage, until};
-use shardproof_market::{Counter, U256};
+use shardproof_market::{MarketClient, U256};
 
 use crate::node::{hosted, limit};
 
@@ -86,7 +86,7 @@ async fn receipts_that_are_paid_by_hand_after_the_market_has_read_them_are_not_p
     stage.prove(0).await.unwrap();
     stage.prove(1).await.unwrap();
     let by_hand = stage.tally().await.unwrap()[&member.address];
-    let counter = Counter::new(&stage.market_url.parse().unwrap()).unwrap();
+    let counter = MarketClient::new(&stage.market_url.parse().unwrap()).unwrap();
     let is_read = async || Ok(counter.pay(member.address).await?.earned == by_hand);
     until("the market has read it", is_read).await.unwrap();
 

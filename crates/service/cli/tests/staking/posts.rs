@@ -5,7 +5,7 @@ use std::{fs, os::unix::fs::symlink, path::Path, process::Command};
 use serde_json::json;
 use shardproof_lab::scratch::Scratch;
 use shardproof_lab::staking::{Stage, until};
-use shardproof_market::Counter;
+use shardproof_market::MarketClient;
 
 use crate::faults::let_lie;
 use crate::pay::{expect_pay, without_judges};
@@ -19,7 +19,7 @@ async fn an_owner_collects_though_the_market_is_gone() {
     let _worker = stage.start(&member, None).unwrap();
     stage.prove(0).await.unwrap();
     let earned = stage.tally().await.unwrap()[&member.address];
-    let counter = Counter::new(&stage.market_url.parse().unwrap()).unwrap();
+    let counter = MarketClient::new(&stage.market_url.parse().unwrap()).unwrap();
     let is_posted = async || Ok(counter.pay(member.address).await?.posted == earned);
     until("it is posted", is_posted).await.unwrap();
     stage.market.kill();
@@ -49,7 +49,7 @@ async fn a_contract_of_the_first_version_still_slashes_pays_and_rebuilds_books()
     let _liar = let_lie(&stage, &dir, &liar).await;
     stage.await_slashing(&liar).await.unwrap();
     let (counter, lost) =
-        (Counter::new(&stage.market_url.parse().unwrap()).unwrap(), Default::default());
+        (MarketClient::new(&stage.market_url.parse().unwrap()).unwrap(), Default::default());
     let counted = counter.counted(liar.address, &[lost]).await.unwrap();
     assert_eq!(counted, [(lost, Some(0))].into(), "its unchecked answers give no claim");
     expect_pay(&stage).await;

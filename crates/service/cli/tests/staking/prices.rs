@@ -6,7 +6,7 @@ use std::process::Command;
 use serde_json::json;
 use shardproof_lab::scratch::Scratch;
 use shardproof_lab::staking::{Member, Stage, until};
-use shardproof_market::{Counter, U256};
+use shardproof_market::{MarketClient, U256};
 
 use crate::faults::maintain;
 use crate::pay::{restart_market, without_judges};
@@ -25,7 +25,7 @@ async fn change_price(stage: &Stage, gwei: u64) {
 
 /// Once the market has caught up with the contract, and has read that receipt of cell 0.
 async fn earned_with(stage: &Stage, member: &Member, receipt: u64) -> U256 {
-    let counter = Counter::new(&stage.market_url.parse().unwrap()).unwrap();
+    let counter = MarketClient::new(&stage.market_url.parse().unwrap()).unwrap();
     let run = stage.operator.in_cell(0).receipts(receipt).await.unwrap()[0].receipt.receipt.run;
     let has_read = async || {
         counter.pay(member.address).await?;

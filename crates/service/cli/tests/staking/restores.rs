@@ -9,7 +9,7 @@ use serde_json::json;
 use shardproof_lab::process::Process;
 use shardproof_lab::scratch::Scratch;
 use shardproof_lab::staking::{Member, Stage, until};
-use shardproof_market::{Counter, U256, owner};
+use shardproof_market::{MarketClient, U256, owner};
 use shardproof_protocol::api::Credit;
 use shardproof_protocol::{Identity, JobName, Note, Payslip, Says, SignedNote, Ticket};
 use shardproof_system::KeyFile;
@@ -100,7 +100,7 @@ async fn the_market_counts_nothing_against_the_claim_of_a_key_that_it_cannot_pay
     worker.restart_once_with(|launch| launch.flag("--ticket", &file)).unwrap();
     stage.prove(0).await.unwrap();
     let run = stage.operator.in_cell(0).receipts(0).await.unwrap()[0].receipt.receipt.run;
-    let counter = Counter::new(&stage.market_url.parse().unwrap()).unwrap();
+    let counter = MarketClient::new(&stage.market_url.parse().unwrap()).unwrap();
     until("it is read", async || Ok(!counter.pay(address).await?.earned.is_zero())).await.unwrap();
     assert!(counter.counted(address, &[run]).await.unwrap().is_empty());
 }
@@ -119,7 +119,7 @@ async fn payslips_are_shown_again_to_a_market_that_is_still_rebuilding_its_books
     let lines = vec![(0, 0, Credit::Used)];
     let says = Says::Payslip(Payslip { costs: vec![1], lines, ..Payslip::default() });
     let job = JobName { tenant: "north".into(), batch: 0, run: Default::default() };
-    let (key, market) = (Identity::generate(), Counter::new(&url.parse().unwrap()).unwrap());
+    let (key, market) = (Identity::generate(), MarketClient::new(&url.parse().unwrap()).unwrap());
     let note = SignedNote::sign(&key, Note { worker: key.address(), job, says, terms: None });
     owner::remind(&market, key.address(), &[note]).await.unwrap();
     assert_eq!(calls.load(SeqCst), 3);

@@ -17,7 +17,7 @@ use shardproof_protocol::{Id, api::VerdictSummary};
 use shardproof_prover::CutKey;
 use shardproof_store::{Archive, Blobs, Deployment, Error, FORMAT, Worth, part_key};
 
-use crate::core::Keep;
+use crate::core::GcRoots;
 use crate::evidence;
 use crate::history::{Entry, History};
 use crate::keys::{self, SliceRef};
@@ -160,12 +160,12 @@ impl Copier {
         for ((upload, need), slices) in parts {
             self.slices(upload, slices, need).await?;
         }
-        self.spares(&Keep::of_jobs(records)).await
+        self.spares(&GcRoots::of_jobs(records)).await
     }
 
     /// No record names a spare, which may be the only copy of a suspect's slices. It is in a folder that
     /// the collector keeps, and is checked when a trial reads it.
-    async fn spares(&self, keep: &Keep) -> Result<()> {
+    async fn spares(&self, keep: &GcRoots) -> Result<()> {
         let Some(from) = &self.from else { return Ok(()) };
         let mut spares = from.list(keys::UPLOADS).await?;
         let folders = BTreeSet::from_iter(keep.uploads.iter().copied().map(keys::upload));
@@ -430,9 +430,12 @@ impl Copier {
             stores.insert(0, &self.to);
         }
         for blobs in stores {
-            let Some(copies) =
-                evidence::sound_copies(&self.reader(blobs, &names[0]), &self.to.hasty(), digest)
-                    .await?
+            let Some(copies) = evidence::sound_copies(
+                &self.reader(blobs, &names[0]),
+                &self.to.allow_missing(),
+                digest,
+            )
+            .await?
             else {
                 continue;
             };
@@ -538,7 +541,7 @@ impl Copier {
     /// The absence of what was given up is believed at once.
     fn reader(&self, blobs: &Blobs, name: &str) -> Blobs {
         let is_given_up = self.accepted.contains(first_copy(name));
-        if is_given_up { blobs.hasty() } else { blobs.clone() }
+        if is_given_up { blobs.allow_missing() } else { blobs.clone() }
     }
 
     async fn put(&self, name: &str, bytes: Bytes) -> Result<(), Error> {

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use shardproof_protocol::Id;
 use shardproof_protocol::api::ApiError;
-use shardproof_store::{Blobs, Error, Metadata, SURVEYED, Sealed, SeenMarks, Term};
+use shardproof_store::{Blobs, DurableLog, Error, HighWaterMark, Metadata, SURVEYED, Term};
 use tokio::time::{sleep, timeout};
 
 use super::{Cells, PATIENCE, patiently, unavailable};
@@ -21,11 +21,12 @@ const RETRY_PAUSE: Duration = Duration::from_secs(2);
 /// An unlisted cell's stores can be ours only if its founding was cut short. Those that a restore
 /// forgot are listed before, by [`Cells::survey`].
 async fn check_adoptable(metadata: &dyn Metadata, blobs: &Blobs) -> Result<(), Error> {
-    let records = match Sealed::peek(metadata, blobs, opening::worth, &SeenMarks::default()).await {
-        // This kind of metadata store cannot be read without a term.
-        Err(Error::Invalid(_)) => return Ok(()),
-        records => records?,
-    };
+    let records =
+        match DurableLog::peek(metadata, blobs, opening::worth, &HighWaterMark::default()).await {
+            // This kind of metadata store cannot be read without a term.
+            Err(Error::Invalid(_)) => return Ok(()),
+            records => records?,
+        };
     let is_ours = records.is_some_and(|it| it.is_empty());
     let why = "they hold a cell that has served; give it empty ones, or run `shardproof restore` if \
                they are this service's";
@@ -46,7 +47,7 @@ impl Cells {
         for cell in leader.directory().await?.count()..count {
             let found = async {
                 let (metadata, blobs) = self.site.stores(cell).await?;
-                let (host, seen) = (&*leader.shop.host, SeenMarks::default());
+                let (host, seen) = (&*leader.resources.host, HighWaterMark::default());
                 let (deployment, is_new) = opening::found(&*metadata, &blobs, host, seen).await?;
                 if !is_new {
                     check_adoptable(&*metadata, &blobs).await?;
@@ -66,19 +67,21 @@ impl Cells {
 
     /// Lists the cells that a restore has made cell 0 forget. One that is lost is listed too if a
     /// later one is not, and then waits for its own restore.
-    pub(super) async fn survey(&self, leader: &Leader, term: &Sealed) -> Result<(), ApiError> {
+    pub(super) async fn survey(&self, leader: &Leader, term: &DurableLog) -> Result<(), ApiError> {
         let _turn = self.founding.lock().await;
         if self.node(0).metadata.notice(SURVEYED).await.map_err(unavailable)? == leader.history.0 {
             return Ok(());
         }
         let why = |error| unavailable(format!("cannot tell which cells there are: {error}"));
         let mut next = leader.directory().await?.count();
-        for cell in self.site.candidates(&leader.shop.blobs).await.map_err(why)? {
+        for cell in self.site.candidates(&leader.resources.blobs).await.map_err(why)? {
             if cell >= next
                 && let Some(deployment) = self.site.owner(cell).await.map_err(why)?
             {
                 for _lost in next..cell {
-                    leader.list_cell(Id(opening::nonce(&*leader.shop.host).to_be_bytes())).await?;
+                    leader
+                        .list_cell(Id(opening::nonce(&*leader.resources.host).to_be_bytes()))
+                        .await?;
                 }
                 leader.list_cell(Id(deployment.0)).await?;
                 term.await_mark().await.map_err(unavailable)?;

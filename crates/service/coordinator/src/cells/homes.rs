@@ -15,8 +15,8 @@ use shardproof_scheduler::Spare;
 use tokio::time::Instant;
 
 use super::demand::{Demand, Gauge};
-use super::plan::{Muster, Need, Plan, plan};
-use super::progress::{Progress, Reading};
+use super::plan::{CellLoad, Need, Plan, plan};
+use super::progress::{Advance, Reading};
 use super::travel::Travel;
 use crate::{Leader, making_way::Vitals};
 
@@ -35,7 +35,7 @@ pub(super) struct Homes {
     /// Proven workers who are the last to go, however they look. They were drawn at random, and
     /// whoever comes later cannot take their places.
     kept: BTreeSet<Address>,
-    progress: Progress,
+    progress: Advance,
 }
 
 impl Homes {
@@ -51,7 +51,7 @@ impl Homes {
             gauge: Gauge::after(former),
             travel: Travel::default(),
             kept: BTreeSet::new(),
-            progress: Progress::new(),
+            progress: Advance::new(),
         }
     }
 
@@ -60,8 +60,8 @@ impl Homes {
         &mut self,
         leader: &Leader,
         vitals: &Vitals,
-        mut musters: Vec<Option<Muster>>,
-    ) -> Result<Muster, ApiError> {
+        mut musters: Vec<Option<CellLoad>>,
+    ) -> Result<CellLoad, ApiError> {
         musters[self.own] = None;
         let vouched = self.travel.expect(self.own as u32, &musters);
         let look = leader.peek(|driver| {
@@ -96,7 +96,7 @@ impl Homes {
         let stands_aside = need == Need::Busy && vitals.lacks_cpu.load(Relaxed);
 
         if self.began.elapsed() >= SETTLING {
-            musters[self.own] = Some(self.muster(&spares, need, demand));
+            musters[self.own] = Some(self.cell_load(&spares, need, demand));
             let mut plan = plan(self.own, &musters, had_a_turn);
             plan.lent.iter_mut().filter(|_| stands_aside).for_each(Vec::clear);
             self.keep(&spares, plan.share);
@@ -108,13 +108,13 @@ impl Homes {
                 .peek(|driver| errands.into_iter().for_each(|it| it.take(&mut driver.core)))
                 .await?;
         }
-        let mut muster = self.muster(&spares, need, demand);
+        let mut cell_load = self.cell_load(&spares, need, demand);
         // The others must still hear of those who are on their way.
-        muster.is_settled &= !stands_aside || !muster.passes.is_empty();
-        Ok(muster)
+        cell_load.is_settled &= !stands_aside || !cell_load.passes.is_empty();
+        Ok(cell_load)
     }
 
-    fn muster(&self, spares: &[Spare], need: Need, demand: Demand) -> Muster {
+    fn cell_load(&self, spares: &[Spare], need: Need, demand: Demand) -> CellLoad {
         let movable = |is_proven| {
             let all = spares.iter().filter(|it| it.age.is_some() == is_proven);
             all.filter(|it| !self.travel.has_refused(it.address)).count() as u32
@@ -122,7 +122,7 @@ impl Homes {
         let mut threads =
             Vec::from_iter(spares.iter().filter_map(|it| it.age.and(Some(it.threads))));
         threads.sort_unstable();
-        Muster {
+        CellLoad {
             is_settled: self.began.elapsed() >= SETTLING,
             workers: spares.len() as u32,
             movable: [false, true].map(movable),
@@ -199,7 +199,7 @@ mod tests {
             slices: slices.clone(),
         };
         let witness =
-            Ok((slices, Stored::save(&leader.shop.blobs, "any", &manifest).await.unwrap()));
+            Ok((slices, Stored::save(&leader.resources.blobs, "any", &manifest).await.unwrap()));
         let submit = move |ledger: &mut Ledger| {
             let (digest, prior) = (Digest::default(), Prior::default());
             ledger.add_circuit("north", digest, digest, key)?;
@@ -249,10 +249,11 @@ mod tests {
             .unwrap();
         let (mut homes, vitals) = (Homes::new(0, [0; 32], Demand::default()), Vitals::default());
         tokio::time::sleep(2 * SETTLING).await;
-        let poor = Muster { workers: 1, movable: [1, 0], need: Need::Busy, ..Muster::default() };
+        let poor =
+            CellLoad { workers: 1, movable: [1, 0], need: Need::Busy, ..CellLoad::default() };
         let mut round = async |lacks_cpu, demand| {
             vitals.lacks_cpu.store(lacks_cpu, Relaxed);
-            let musters = vec![None, Some(Muster { demand, ..poor.clone() })];
+            let musters = vec![None, Some(CellLoad { demand, ..poor.clone() })];
             homes.round(&leader, &vitals, musters).await.unwrap()
         };
         let deserted = round(true, Demand::default()).await;

@@ -1,14 +1,14 @@
 //! One coordinator as a candidate in every cell.
 //!
 //! A cell is a whole deployment, with its own election, records, marks and feeds, and a [`Node`] in
-//! each coordinator. Cells never call each other. Each leader posts notices (`board`) in its own
+//! each coordinator. Cells never call each other. Each leader posts notices (`gossip`) in its own
 //! metadata store, and acts on those of the others. So a cell needs no other to have a leader.
 
-mod board;
+mod cell_sync;
 mod demand;
 mod founding;
+mod gossip;
 mod homes;
-mod liaison;
 mod plan;
 mod progress;
 mod reminders;
@@ -26,15 +26,15 @@ use anyhow::ensure;
 use futures::{FutureExt, StreamExt, channel::mpsc};
 use shardproof_protocol::Id;
 use shardproof_protocol::api::{ApiError, ErrorCode, MAX_CELLS};
-use shardproof_store::{Blobs, Metadata, Sealed, SeenMarks};
+use shardproof_store::{Blobs, DurableLog, HighWaterMark, Metadata};
 use tokio::time::{Instant, sleep, timeout};
 use tracing::Instrument;
 
-use self::board::{Posting, Register};
 use self::demand::closed_to_newcomers;
+use self::gossip::{Posting, Register};
 pub use self::site::{Site, StoreSite, seen_marks_file};
 use crate::records::key;
-use crate::{Leader, Node, Policy, Workshop, ledger::Revoked, making_way};
+use crate::{Leader, Node, Policy, Resources, ledger::Revoked, making_way};
 
 /// Between two looks at something in this process.
 const GLANCE: Duration = Duration::from_millis(10);
@@ -52,12 +52,12 @@ pub fn listed(keys: impl IntoIterator<Item = impl AsRef<str>>) -> Vec<Id> {
 pub async fn peek_listed(
     metadata: &dyn Metadata,
     blobs: &Blobs,
-    seen: &SeenMarks,
+    seen: &HighWaterMark,
 ) -> anyhow::Result<Vec<Id>> {
-    if let Some(records) = Sealed::peek(metadata, blobs, crate::opening::worth, seen).await? {
+    if let Some(records) = DurableLog::peek(metadata, blobs, crate::opening::worth, seen).await? {
         return Ok(listed(records.keys()));
     }
-    let posting = board::read(metadata, None).await?;
+    let posting = gossip::read(metadata, None).await?;
     Ok(posting.map(|it| it.register.directory.cells.clone()).unwrap_or_default())
 }
 
@@ -147,7 +147,7 @@ impl Cells {
             Ok(leader) => return Ok((cell as usize) < self.all_nodes(&leader).await?.len()),
             Err(refusal) => refusal,
         };
-        let first = board::read(&*self.node(0).metadata, None).await.map_err(unavailable)?;
+        let first = gossip::read(&*self.node(0).metadata, None).await.map_err(unavailable)?;
         if cell >= first.ok_or(refusal)?.register.directory.count() {
             return Ok(false);
         }
@@ -209,7 +209,8 @@ impl Cells {
     /// The node of the next cell, if cell 0 lists one and its stores can be opened.
     async fn open_next(&self) -> anyhow::Result<Option<Node>> {
         let Some(first) = self.register(0) else { return Ok(None) };
-        let opened = Vec::from_iter(self.seats().iter().filter_map(|seat| seat.node.shop.listed));
+        let opened =
+            Vec::from_iter(self.seats().iter().filter_map(|seat| seat.node.resources.listed));
         ensure!(
             opened.iter().zip(&first.directory.cells).all(|(ours, listed)| ours == listed),
             "a cell that a restore gave up has been added anew; start this coordinator again"
@@ -224,12 +225,14 @@ impl Cells {
                 return Ok(None);
             }
         };
-        let shop = self.node(0).shop;
-        let key_blobs = blobs.through_cache_of(&shop.key_blobs);
-        let (host, memory, name, service) = (shop.host, shop.memory, shop.name, shop.service);
-        let own = Workshop::new(blobs, key_blobs, shop.identity);
-        let shop = Workshop { cell, listed: Some(listed), host, memory, name, service, ..own };
-        let node = Node::new(metadata, shop).remembering(seen);
+        let resources = self.node(0).resources;
+        let key_blobs = blobs.through_cache_of(&resources.key_blobs);
+        let (host, memory, name, service) =
+            (resources.host, resources.memory, resources.name, resources.service);
+        let own = Resources::new(blobs, key_blobs, resources.identity);
+        let resources =
+            Resources { cell, listed: Some(listed), host, memory, name, service, ..own };
+        let node = Node::new(metadata, resources).remembering(seen);
         self.seats().push(Seat::new(node.clone()));
         Ok(Some(node))
     }
@@ -270,7 +273,7 @@ impl Cells {
             let is_led = cell == 0 || self.stillness(cell) <= PATIENCE;
             let seats = self.seats();
             let posting = seats[cell as usize].posting.as_ref();
-            is_led.then(|| posting.map_or(0.0, |it| it.status.muster.demand.load()))
+            is_led.then(|| posting.map_or(0.0, |it| it.status.cell_load.demand.load()))
         };
         (0..self.count()).map(load).collect()
     }
@@ -293,7 +296,7 @@ impl Cells {
 
     /// The first cell whose leader is posting. It answers for all cells where cell 0 need not.
     pub fn first_serving(&self) -> u32 {
-        (0..self.count()).find(|&cell| self.stillness(cell) < board::SILENCE).unwrap_or(0)
+        (0..self.count()).find(|&cell| self.stillness(cell) < gossip::SILENCE).unwrap_or(0)
     }
 
     /// At the leader of cell 0. Returns once there are `count` cells.
@@ -316,7 +319,10 @@ impl Cells {
     /// Whether it does.
     pub fn is_informed(&self, leader: &Leader) -> bool {
         let seats = self.seats();
-        seats[leader.shop.cell as usize].informed.as_ref().is_some_and(|it| it.is_term_of(leader))
+        seats[leader.resources.cell as usize]
+            .informed
+            .as_ref()
+            .is_some_and(|it| it.is_term_of(leader))
     }
 
     fn node(&self, cell: u32) -> Node {

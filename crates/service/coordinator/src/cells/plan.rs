@@ -18,7 +18,7 @@ const SLACK: f64 = 1.5;
 
 /// One cell's workers and work.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct Muster {
+pub(super) struct CellLoad {
     /// False until the workers have had time to find a new leader.
     pub is_settled: bool,
     /// Those that are connected and responsive, and are not being sent away.
@@ -64,7 +64,7 @@ pub(super) struct Plan {
 
 /// A cell with no muster takes no part. One with jobs gives up its last worker only if that
 /// `had_a_turn`.
-pub(super) fn plan(own: usize, musters: &[Option<Muster>], had_a_turn: bool) -> Plan {
+pub(super) fn plan(own: usize, musters: &[Option<CellLoad>], had_a_turn: bool) -> Plan {
     let led = musters.iter().enumerate().filter_map(|(cell, it)| Some((cell as u32, it.as_ref()?)));
     let (cells, led): (Vec<_>, Vec<_>) = led.unzip();
     let place = |cell: u32| cells.binary_search(&cell).ok();
@@ -89,7 +89,7 @@ pub(super) fn plan(own: usize, musters: &[Option<Muster>], had_a_turn: bool) -> 
     let mut plan = Plan { share: fractions[1][us] * totals[1], ..Plan::default() };
     let mut left = Vec::from_iter(led.iter().map(|it| it.workers));
     let keeps_up = |at: usize| {
-        let Muster { workers, need, demand, .. } = led[at];
+        let CellLoad { workers, need, demand, .. } = led[at];
         let owed = (demand.reserved * fleets[0] * f64::from(threads)).min(AMPLE * demand.wanted);
         let has_half =
             |count: u32, kind: usize| 2.0 * f64::from(count) >= fractions[kind][at] * fleets[kind];
@@ -160,14 +160,14 @@ mod tests {
 
     use super::{super::demand::Gauge, Need::*, *};
 
-    fn muster(strangers: u32, proven: u32, need: Need, wanted: f64) -> Option<Muster> {
+    fn cell_load(strangers: u32, proven: u32, need: Need, wanted: f64) -> Option<CellLoad> {
         let demand = Demand { wanted, habit: wanted, width: 1e3, tenants: 1, reserved: 0.0 };
         let (workers, movable) = (strangers + proven, [strangers, proven]);
-        Some(Muster { workers, movable, need, demand, ..Muster::default() })
+        Some(CellLoad { workers, movable, need, demand, ..CellLoad::default() })
     }
 
     fn plans(cells: &[(u32, Need)], had_a_turn: bool) -> Vec<Vec<u32>> {
-        let musters = Vec::from_iter(cells.iter().map(|&(n, need)| muster(0, n, need, 0.0)));
+        let musters = Vec::from_iter(cells.iter().map(|&(n, need)| cell_load(0, n, need, 0.0)));
         let all = (0..cells.len()).map(|own| plan(own, &musters, had_a_turn));
         all.map(|it| [it.lent.concat(), it.fed].concat()).collect()
     }
@@ -182,7 +182,8 @@ mod tests {
     #[test]
     fn nobody_is_lent_while_every_cell_keeps_up() {
         let lent = |wanted| {
-            plan(1, &[muster(0, 300, Busy, wanted), muster(0, 300, Busy, 60.0)], true).lent[1].len()
+            plan(1, &[cell_load(0, 300, Busy, wanted), cell_load(0, 300, Busy, 60.0)], true).lent[1]
+                .len()
         };
         assert_eq!(lent(190.0), 0);
         assert!(lent(210.0) > 50);
@@ -203,7 +204,7 @@ mod tests {
                     let tenant = Queued { done: done[cell], job: JOB, ..Queued::default() };
                     let outlook = Outlook { tenants: vec![tenant], ..Outlook::default() };
                     let demand = gauges[cell].read(&outlook, Duration::from_secs(1));
-                    muster(0, workers[cell], Busy, 0.0).map(|it| Muster { demand, ..it })
+                    cell_load(0, workers[cell], Busy, 0.0).map(|it| CellLoad { demand, ..it })
                 }));
                 for from in 0..6 {
                     for to in plan(from, &musters, true).lent.concat() {
@@ -225,7 +226,7 @@ mod tests {
 
     #[test]
     fn a_cell_with_no_leader_is_sent_nobody() {
-        let plan = plan(0, &[muster(9, 9, Idle, 0.0), None], true);
+        let plan = plan(0, &[cell_load(9, 9, Idle, 0.0), None], true);
         assert!(plan.lent.concat().is_empty() && plan.fed.is_empty());
     }
 
@@ -245,38 +246,39 @@ mod tests {
     #[test]
     fn a_crowd_that_is_always_on_its_way_keeps_no_starved_cell_waiting() {
         let pass = Pass { worker: Address::default(), to: 1, age: None, has_left: false };
-        let lender = muster(90, 1, Busy, 1.0).map(|it| Muster { passes: vec![pass], ..it });
-        assert_eq!(plan(0, &[lender, muster(0, 0, Starved, 1.0)], true).fed, [1]);
+        let lender = cell_load(90, 1, Busy, 1.0).map(|it| CellLoad { passes: vec![pass], ..it });
+        assert_eq!(plan(0, &[lender, cell_load(0, 0, Starved, 1.0)], true).fed, [1]);
     }
 
     #[test]
     fn free_identities_push_no_proven_worker_out_even_beside_a_hog() {
-        let musters = [muster(5000, 40, Busy, 40.0), muster(0, 60, Busy, 1e6)];
+        let musters = [cell_load(5000, 40, Busy, 40.0), cell_load(0, 60, Busy, 1e6)];
         assert!(plan(0, &musters, true).lent[1].is_empty());
     }
 
     #[test]
     fn a_cell_with_work_keeps_a_proven_worker_or_is_sent_one() {
-        let musters = [muster(9, 0, Busy, 0.01), muster(0, 2, Busy, 1e6)];
+        let musters = [cell_load(9, 0, Busy, 0.01), cell_load(0, 2, Busy, 1e6)];
         assert_eq!(plan(1, &musters, true).lent[1], [0]);
-        let musters = [muster(9, 2, Busy, 0.01), muster(0, 2, Busy, 1e6)];
+        let musters = [cell_load(9, 2, Busy, 0.01), cell_load(0, 2, Busy, 1e6)];
         assert_eq!(plan(0, &musters, true).lent[1], [1]);
     }
 
     #[test]
     fn an_idle_cell_gets_no_stranger_of_a_busy_one_and_nobody_of_a_starved_one() {
-        let lent = |own, last| plan(0, &[own, muster(0, 0, Idle, 0.0), last], true).lent;
-        assert_eq!(lent(muster(6, 4, Busy, 0.0), None), [vec![], vec![1, 1]]);
-        assert!(lent(muster(6, 4, Starved, 0.0), None).concat().is_empty());
-        assert_eq!(lent(muster(7, 0, Busy, 0.0), muster(1, 0, Busy, 0.0))[0], [2, 2]);
+        let lent = |own, last| plan(0, &[own, cell_load(0, 0, Idle, 0.0), last], true).lent;
+        assert_eq!(lent(cell_load(6, 4, Busy, 0.0), None), [vec![], vec![1, 1]]);
+        assert!(lent(cell_load(6, 4, Starved, 0.0), None).concat().is_empty());
+        assert_eq!(lent(cell_load(7, 0, Busy, 0.0), cell_load(1, 0, Busy, 0.0))[0], [2, 2]);
     }
 
     #[test]
     fn workers_on_their_way_are_not_asked_for_again() {
         for has_left in [false, true] {
             let pass = Pass { worker: Address::default(), to: 2, age: Some(0), has_left };
-            let lender = muster(0, 20, Idle, 0.0).map(|it| Muster { passes: vec![pass; 10], ..it });
-            let musters = [lender, muster(0, 30, Idle, 0.0), muster(0, 0, Idle, 0.0)];
+            let lender =
+                cell_load(0, 20, Idle, 0.0).map(|it| CellLoad { passes: vec![pass; 10], ..it });
+            let musters = [lender, cell_load(0, 30, Idle, 0.0), cell_load(0, 0, Idle, 0.0)];
             let sent: usize = (0..3).map(|own| plan(own, &musters, true).lent[1].len()).sum();
             assert!((6..=10).contains(&sent), "{sent}");
         }

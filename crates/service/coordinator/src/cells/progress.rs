@@ -26,7 +26,7 @@ pub(super) struct Reading {
 }
 
 /// A *turn* begins when a worker comes to a cell that has no responsive one.
-pub(super) struct Progress {
+pub(super) struct Advance {
     last: Reading,
     /// When something new was last asked, or there was nothing to ask.
     advanced: Instant,
@@ -34,7 +34,7 @@ pub(super) struct Progress {
     turn: (u64, Instant),
 }
 
-impl Progress {
+impl Advance {
     pub fn new() -> Self {
         Self { last: Reading::default(), advanced: Instant::now(), turn: (0, Instant::now()) }
     }
@@ -74,7 +74,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_cell_that_has_waited_long_tries_a_newcomer_before_it_sends_it_on() {
-        let mut progress = Progress::new();
+        let mut progress = Advance::new();
         progress.read(Reading { has_jobs: true, ..Reading::default() });
         sleep(2 * STALL).await;
         assert_eq!(progress.read(with_a_worker()), (Need::Starved, false));
@@ -84,7 +84,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_worker_that_was_late_does_not_begin_its_turn_again() {
-        let (mut progress, ended) = (Progress::new(), Reading { ended: 1, ..with_a_worker() });
+        let (mut progress, ended) = (Advance::new(), Reading { ended: 1, ..with_a_worker() });
         assert_eq!(progress.read(with_a_worker()), (Need::Busy, false));
         progress.read(Reading { ready: BTreeSet::new(), ..ended.clone() });
         assert_eq!(progress.read(ended), (Need::Busy, true));

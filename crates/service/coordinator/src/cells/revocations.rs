@@ -15,7 +15,7 @@ use shardproof_protocol::api::{ApiError, Revocation};
 use shardproof_protocol::{Address, Admitted};
 use tempfile::NamedTempFile;
 
-use super::{Cells, board::Register, patiently};
+use super::{Cells, gossip::Register, patiently};
 use crate::ledger::{Revoked, is_revoked};
 use crate::{Leader, Node};
 
@@ -36,7 +36,7 @@ impl Cells {
         };
         // A cell that is listed later finds it in the register that lists the cell.
         let count = match &leaders[0] {
-            first if first.shop.cell == 0 => {
+            first if first.resources.cell == 0 => {
                 first.revoke(revocation).await?;
                 self.await_list(first).await?;
                 first.cell_count().await?

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use shardproof_protocol::{Id, api::MAX_CELLS};
-use shardproof_store::{Blobs, CELLS, Deployment, Error, Metadata, SeenMarks, StoreConfig};
+use shardproof_store::{Blobs, CELLS, Deployment, Error, HighWaterMark, Metadata, StoreConfig};
 
 /// The stores of the cells after the first. The simulator has its own.
 #[async_trait]
@@ -38,9 +38,9 @@ pub trait Site: Send + Sync {
         &self,
         cell: u32,
         _listed: Id,
-    ) -> Result<(Arc<dyn Metadata>, Blobs, SeenMarks), Error> {
+    ) -> Result<(Arc<dyn Metadata>, Blobs, HighWaterMark), Error> {
         let (metadata, blobs) = self.stores(cell).await?;
-        Ok((metadata, blobs, SeenMarks::default()))
+        Ok((metadata, blobs, HighWaterMark::default()))
     }
 }
 
@@ -97,11 +97,11 @@ impl Site for StoreSite {
         &self,
         cell: u32,
         listed: Id,
-    ) -> Result<(Arc<dyn Metadata>, Blobs, SeenMarks), Error> {
+    ) -> Result<(Arc<dyn Metadata>, Blobs, HighWaterMark), Error> {
         let (config, file) =
             (self.stores.of_cell(cell)?, seen_marks_file(&self.seen_marks, listed));
         let (metadata, blobs) = config.open().await?;
-        let seen = SeenMarks::load(&file, &config.bucket_address());
+        let seen = HighWaterMark::load(&file, &config.bucket_address());
         let (following, bucket) = (seen.clone(), blobs.clone());
         tokio::spawn(async move { following.keep_up(&bucket, file).await });
         let metadata = moving::Moving::new(metadata);

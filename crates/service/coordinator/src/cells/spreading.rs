@@ -121,7 +121,7 @@ async fn take_a_bid(led: &[&Node], known: &mut BTreeMap<u32, Vec<u8>>) {
     }
     if let Some((node, heir)) = chosen
         && let Ok(leader) = node.leader()
-        && let Some(term) = leader.shop.archive.term()
+        && let Some(term) = leader.resources.archive.term()
         && let Ok(Ok(())) = timeout(4 * PERIOD, term.post(HEIR, heir.into())).await
     {
         // The bidder may bid once more before it wins, and that bid must not count if the cell returns.
@@ -136,7 +136,7 @@ mod tests {
     use shardproof_store::StoreConfig;
 
     use super::*;
-    use crate::{Policy, Workshop};
+    use crate::{Policy, Resources};
 
     #[test]
     fn a_restarted_coordinator_comes_after_a_loaded_standby_and_before_an_unfit_one() {
@@ -149,8 +149,8 @@ mod tests {
     async fn a_bid_from_before_a_handover_does_not_count_when_the_cell_returns() {
         let dir = tempfile::tempdir().unwrap();
         let (metadata, blobs) = StoreConfig::embedded(dir.path()).open().await.unwrap();
-        let shop = Workshop::new(blobs.clone(), blobs, Identity::from_seed([1; 32]));
-        let (node, mut known) = (Node::new(metadata, shop), BTreeMap::new());
+        let resources = Resources::new(blobs.clone(), blobs, Identity::from_seed([1; 32]));
+        let (node, mut known) = (Node::new(metadata, resources), BTreeMap::new());
         let mut wins = async |count: u64| {
             let (leader, advertise) = (node.elected().await, count.to_string());
             let bid = Bid {
@@ -160,7 +160,7 @@ mod tests {
                 advertise,
                 standing: (Machine::AMPLE, Duration::ZERO),
             };
-            leader.shop.archive.term().unwrap().post(BID, encode(&bid)).await.unwrap();
+            leader.resources.archive.term().unwrap().post(BID, encode(&bid)).await.unwrap();
             // It counts as two cells, so the bid is fair.
             take_a_bid(&[&node, &node], &mut known).await;
             let has_won = node.metadata.notice(HEIR).await.unwrap() == bid.advertise.as_bytes();

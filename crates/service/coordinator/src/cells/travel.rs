@@ -2,7 +2,7 @@
 //!
 //! A worker that is lent first finishes the chunks that it has. Then it is invited, and stays until the
 //! other cell has welcomed it, so one that cannot reach that coordinator loses little time. Its
-//! standing goes ahead of it, in a [`Pass`] on the board.
+//! standing goes ahead of it, in a [`Pass`] on the gossip.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -11,7 +11,7 @@ use shardproof_protocol::{Address, api::WorkerStatus};
 use shardproof_scheduler::Spare;
 use tokio::time::Instant;
 
-use super::plan::{Muster, Pass};
+use super::plan::{CellLoad, Pass};
 use crate::core::Core;
 
 /// A worker is invited after so long even if it still has chunks, which others then rebuild.
@@ -67,10 +67,10 @@ pub(super) struct Travel {
 
 impl Travel {
     /// Notes who is coming to the cell `own`. Returns the proven ones, with their ages.
-    pub fn expect(&mut self, own: u32, musters: &[Option<Muster>]) -> Vec<(Address, u64)> {
+    pub fn expect(&mut self, own: u32, musters: &[Option<CellLoad>]) -> Vec<(Address, u64)> {
         let mut proven = Vec::new();
-        for (from, muster) in (0..).zip(musters) {
-            for pass in muster.iter().flat_map(|it| &it.passes).filter(|it| it.to == own) {
+        for (from, cell_load) in (0..).zip(musters) {
+            for pass in cell_load.iter().flat_map(|it| &it.passes).filter(|it| it.to == own) {
                 self.came.insert(pass.worker, (from, Instant::now()));
                 proven.extend(pass.age.map(|age| (pass.worker, age)));
             }
@@ -83,10 +83,10 @@ impl Travel {
         &mut self,
         connected: &[WorkerStatus],
         spares: &[Spare],
-        musters: &[Option<Muster>],
+        musters: &[Option<CellLoad>],
     ) {
         let here = BTreeSet::from_iter(connected.iter().map(|it| it.address));
-        // A liaison that failed in this term may have left moves that nothing else would end.
+        // A cell sync that failed in this term may have left moves that nothing else would end.
         if !std::mem::replace(&mut self.has_followed, true) {
             self.errands.extend(here.iter().copied().map(Errand::Stay));
         }

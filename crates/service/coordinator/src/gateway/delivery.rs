@@ -14,7 +14,7 @@ use shardproof_protocol::wire::{MAX_MESSAGE_BYTES, RangeLink, pb};
 use shardproof_protocol::{Address, Order, Source};
 use shardproof_store::{part_key, split_key};
 
-use super::{Counter, connection::unix_seconds};
+use super::{CellEndpoint, connection::unix_seconds};
 
 /// A URL cannot be revoked, so it is short-lived. It allows for a queue at the worker, and for the
 /// store's clock. Later, a worker that still has its session asks us.
@@ -25,7 +25,7 @@ const ENCLOSED_BYTES: u64 = MAX_MESSAGE_BYTES as u64 / 2;
 /// The order as the worker may see it. `is_new` says of each source whether this session is told
 /// of it for the first time.
 pub(super) fn message(
-    counter: &Counter,
+    endpoint: &CellEndpoint,
     worker: Address,
     mut order: Order,
     is_new: &[bool],
@@ -41,12 +41,12 @@ pub(super) fn message(
         let mut room = ENCLOSED_BYTES;
         let enclose = |(source, &is_new): (&Source, _)| {
             let fits = is_new && source.bytes <= room;
-            let data = fits.then(|| counter.blobs.held(&source.key)).flatten();
+            let data = fits.then(|| endpoint.blobs.held(&source.key)).flatten();
             data.inspect(|_| room -= source.bytes).map(|data| data.to_vec())
         };
         enclosed = sources.iter().zip(is_new).map(enclose).collect();
         let named = sources.chunk_by_mut(are_neighbours).filter(|it| !it[0].key.is_empty());
-        named.for_each(|sources| link(counter, worker, sources, spares_bucket));
+        named.for_each(|sources| link(endpoint, worker, sources, spares_bucket));
     }
     pb::ToWorker::from(order).enclosing(enclosed)
 }
@@ -63,7 +63,7 @@ fn are_neighbours(first: &Source, second: &Source) -> bool {
 
 /// Replaces the keys of one blob, or of neighbours, with a URL that reads those bytes and no others.
 fn link(
-    Counter { blobs, vouchers, .. }: &Counter,
+    CellEndpoint { blobs, vouchers, .. }: &CellEndpoint,
     worker: Address,
     sources: &mut [Source],
     spares_bucket: bool,

@@ -11,14 +11,14 @@ use shardproof_protocol::{Address, Hello, Order, Report};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 
-use super::{Counter, Gateway, GatewayConfig, Reports, Shared, Term};
+use super::{CellEndpoint, Gateway, GatewayConfig, LeaderHandle, Reports, Shared};
 use crate::{Cells, Leader, Node, Session, ledger::Revoked, payroll::Payroll};
 
 const POLL: Duration = Duration::from_millis(10);
 /// A worker that waits sends a ping every two seconds. A cut connection stays open for much longer.
 const SILENCE: Duration = Duration::from_secs(4);
 
-type Announce = watch::Sender<Option<(u64, Arc<dyn Term>)>>;
+type Announce = watch::Sender<Option<(u64, Arc<dyn LeaderHandle>)>>;
 
 /// Serves workers until `shutdown`. While this coordinator does not lead their cell, they wait.
 #[shardproof_store::boxed]
@@ -27,7 +27,7 @@ pub async fn serve(
     config: GatewayConfig,
     shutdown: futures::future::BoxFuture<'static, ()>,
 ) -> anyhow::Result<()> {
-    let secret = |node: &Node| node.metadata.has_standbys().then(|| node.shop.secret());
+    let secret = |node: &Node| node.metadata.has_standbys().then(|| node.resources.secret());
     let (first, (announce, terms)) = (cells.opened(0).await, watch::channel(None));
     let (blobs, key_blobs) = (first.blobs().clone(), first.key_blobs().clone());
     let gateway = Gateway::bind(&config, blobs, key_blobs, secret(&first), terms)?;
@@ -38,9 +38,9 @@ pub async fn serve(
         for cell in 1.. {
             let (node, (announce, terms)) = (cells.opened(cell).await, watch::channel(None));
             let (blobs, key_blobs) = (node.blobs().clone(), node.key_blobs().clone());
-            let (counter, cells) =
-                (Counter::new(blobs, key_blobs, secret(&node), terms), cells.clone());
-            shared.counters.send_modify(|all| all.push(counter));
+            let (endpoint, cells) =
+                (CellEndpoint::new(blobs, key_blobs, secret(&node), terms), cells.clone());
+            shared.endpoints.send_modify(|all| all.push(endpoint));
             let shared = shared.clone();
             others.spawn(async move {
                 tokio::join!(follow(&shared, &cells, &node, announce), node.blobs().find_rations())
@@ -75,13 +75,13 @@ async fn announce_terms(
     node: &Node,
     announce: Announce,
 ) -> Infallible {
-    let hearing = shared.counters.borrow()[node.cell() as usize].hearing.clone();
+    let hearing = shared.endpoints.borrow()[node.cell() as usize].hearing.clone();
     // A worker's first home depends on the number of cells, so all must have their counters.
     let may_welcome = async |leader: Leader| {
         hearing.send_replace(Some(leader.clone()));
         tokio::select! { () = cells.informed(&leader) => {}, () = leader.ended() => return false }
         let count = cells.count() as usize;
-        shared.counters.subscribe().wait_for(|all| all.len() >= count).await.is_ok()
+        shared.endpoints.subscribe().wait_for(|all| all.len() >= count).await.is_ok()
     };
     loop {
         if let Ok(leader) = node.leader()
@@ -117,7 +117,7 @@ struct Leading {
 }
 
 #[async_trait]
-impl Term for Leading {
+impl LeaderHandle for Leading {
     async fn join(
         &self,
         worker: Address,

@@ -1,15 +1,15 @@
 //! Where workers connect: gRPC over TLS. The gateway lets them in, checks their signatures and
 //! grants them their inputs, so that the core sees only orders and reports.
 
+mod blob_proxy;
 mod budget;
 mod config;
 mod connection;
 mod delivery;
 mod grants;
 mod leadership;
-mod relay;
+mod rate_limiter;
 mod session;
-mod toll;
 mod vouchers;
 
 use std::net::SocketAddr;
@@ -26,11 +26,11 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio_rustls::TlsAcceptor;
 
+use blob_proxy::BlobProxy;
 use budget::Budget;
 pub use config::GatewayConfig;
 use grants::Registry;
 pub use leadership::serve;
-use relay::Relay;
 use vouchers::Vouchers;
 
 use crate::connection_limits::{Limiter, Limits};
@@ -41,7 +41,7 @@ const CONNECTIONS_PER_WORKER: usize = 4;
 
 /// What the gateway needs of a term of leadership.
 #[async_trait]
-pub trait Term: Send + Sync {
+pub trait LeaderHandle: Send + Sync {
     /// The session lasts until either `orders` or the result is dropped.
     async fn join(
         &self,
@@ -85,7 +85,7 @@ pub trait Reports: Send + Sync {
 }
 
 /// This coordinator's epoch and term, while it leads. Any change ends all sessions.
-pub type Terms = watch::Receiver<Option<(u64, Arc<dyn Term>)>>;
+pub type LeaderHandles = watch::Receiver<Option<(u64, Arc<dyn LeaderHandle>)>>;
 
 /// The server that workers dial.
 pub struct Gateway {
@@ -99,29 +99,34 @@ struct Shared {
     admission: Admission,
     budget: Arc<Budget>,
     /// In the order of the cells.
-    counters: watch::Sender<Vec<Arc<Counter>>>,
+    endpoints: watch::Sender<Vec<Arc<CellEndpoint>>>,
     /// From these a standby knows whose vouchers are void.
     cells: OnceLock<Cells>,
 }
 
 /// Where the gateway serves one cell.
-struct Counter {
+struct CellEndpoint {
     grants: Registry,
     vouchers: Option<Vouchers>,
     blobs: Blobs,
-    relay: Relay,
-    terms: Terms,
+    blob_proxy: BlobProxy,
+    terms: LeaderHandles,
     /// The latest term, from its start. It must hear observers even while it welcomes nobody.
     hearing: watch::Sender<Option<crate::Leader>>,
 }
 
-impl Counter {
-    fn new(blobs: Blobs, key_blobs: Blobs, secret: Option<[u8; 32]>, terms: Terms) -> Arc<Self> {
+impl CellEndpoint {
+    fn new(
+        blobs: Blobs,
+        key_blobs: Blobs,
+        secret: Option<[u8; 32]>,
+        terms: LeaderHandles,
+    ) -> Arc<Self> {
         let (grants, vouchers) = (Registry::default(), secret.as_ref().map(Vouchers::new));
         Arc::new(Self {
             grants,
             vouchers,
-            relay: Relay::new(blobs.clone(), key_blobs),
+            blob_proxy: BlobProxy::new(blobs.clone(), key_blobs),
             blobs,
             terms,
             hearing: <_>::default(),
@@ -137,7 +142,7 @@ impl Gateway {
         blobs: Blobs,
         key_blobs: Blobs,
         group_secret: Option<[u8; 32]>,
-        terms: Terms,
+        terms: LeaderHandles,
     ) -> anyhow::Result<Self> {
         let shared = Arc::new(Shared {
             limiter: Limiter::new(Limits {
@@ -148,7 +153,12 @@ impl Gateway {
             admission: config.admission()?,
             tls: config.acceptor()?,
             budget: Arc::new(Budget::new(config.max_workers)),
-            counters: watch::Sender::new(vec![Counter::new(blobs, key_blobs, group_secret, terms)]),
+            endpoints: watch::Sender::new(vec![CellEndpoint::new(
+                blobs,
+                key_blobs,
+                group_secret,
+                terms,
+            )]),
             cells: OnceLock::new(),
         });
         let listener = sockets::listen(config.gateway)
@@ -164,7 +174,7 @@ impl Gateway {
     /// Dropping the future closes every connection.
     #[shardproof_store::boxed]
     pub async fn serve(self) -> std::convert::Infallible {
-        let blobs = self.shared.counters.borrow()[0].blobs.clone();
+        let blobs = self.shared.endpoints.borrow()[0].blobs.clone();
         let converse = |socket, pass| connection::converse(self.shared.clone(), socket, pass);
         let accept = async {
             // Or the first workers would fetch their keys through us.

@@ -14,7 +14,9 @@ use shardproof_protocol::{Address, Admitted, NotAdmitted, Order, Report};
 use tokio::{sync::mpsc, time::Instant};
 use tonic::{Status, Streaming};
 
-use super::{Counter, Shared, Term, Terms, delivery, toll::Toll};
+use super::{
+    CellEndpoint, LeaderHandle, LeaderHandles, Shared, delivery, rate_limiter::RateLimiter,
+};
 use crate::{
     connection_limits::Pass,
     ledger::{Revoked, is_revoked},
@@ -38,8 +40,8 @@ pub(super) fn start(
     shared: Arc<Shared>,
     Admitted { worker, until }: Admitted,
     pass: Arc<Pass<Address>>,
-    toll: Arc<Toll>,
-    counter: Arc<OnceLock<Arc<Counter>>>,
+    rate_limiter: Arc<RateLimiter>,
+    endpoint: Arc<OnceLock<Arc<CellEndpoint>>>,
     call: tonic::Request<Streaming<pb::FromWorker>>,
 ) -> mpsc::Receiver<Outgoing> {
     let (outbox, outbound) = mpsc::channel(OUTBOX);
@@ -50,7 +52,7 @@ pub(super) fn start(
     let mut seen = BTreeMap::from_iter(seen.map(|(cell, token)| (cell, (token, Some(worker)))));
     // Any cell's token can show that the service was founded again.
     if let Some((token, _)) = seen.values().next().cloned() {
-        for cell in 0..shared.counters.borrow().len() {
+        for cell in 0..shared.endpoints.borrow().len() {
             seen.entry(cell).or_insert_with(|| (token.clone(), None));
         }
     }
@@ -62,8 +64,8 @@ pub(super) fn start(
             shared,
             worker,
             pass,
-            toll,
-            counter,
+            rate_limiter,
+            endpoint,
             early: None,
             inbound,
             outbox: outbox.clone(),
@@ -90,8 +92,9 @@ async fn show_mark(
     cell: usize,
     token: String,
 ) -> Option<()> {
-    let (mut counters, shown) = (shared.counters.subscribe(), Instant::now());
-    let mut terms = counters.wait_for(|all| cell < all.len()).await.ok()?[cell].hearing.subscribe();
+    let (mut endpoints, shown) = (shared.endpoints.subscribe(), Instant::now());
+    let mut terms =
+        endpoints.wait_for(|all| cell < all.len()).await.ok()?[cell].hearing.subscribe();
     loop {
         let term = terms.borrow_and_update().clone();
         if let Some(leader) = term {
@@ -107,9 +110,9 @@ struct Session {
     shared: Arc<Shared>,
     worker: Address,
     pass: Arc<Pass<Address>>,
-    toll: Arc<Toll>,
+    rate_limiter: Arc<RateLimiter>,
     /// Tells the connection which cell has welcomed the worker.
-    counter: Arc<OnceLock<Arc<Counter>>>,
+    endpoint: Arc<OnceLock<Arc<CellEndpoint>>>,
     /// A hello that has come before the welcome.
     early: Option<pb::FromWorker>,
     inbound: Streaming<pb::FromWorker>,
@@ -129,12 +132,13 @@ fn left() -> Status {
 
 impl Session {
     /// Returns once this coordinator leads a cell that the worker seeks.
-    async fn await_cell(&mut self, mut seek: pb::Seek) -> Result<(u32, Arc<Counter>), Status> {
-        let mut counters = self.shared.counters.subscribe();
+    async fn await_cell(&mut self, mut seek: pb::Seek) -> Result<(u32, Arc<CellEndpoint>), Status> {
+        let mut endpoints = self.shared.endpoints.subscribe();
         loop {
-            let all = counters.borrow_and_update().clone();
-            let mut terms = Vec::from_iter(all.iter().map(|counter| counter.terms.clone()));
-            let epoch = |terms: &mut Terms| terms.borrow_and_update().as_ref().map(|term| term.0);
+            let all = endpoints.borrow_and_update().clone();
+            let mut terms = Vec::from_iter(all.iter().map(|endpoint| endpoint.terms.clone()));
+            let epoch =
+                |terms: &mut LeaderHandles| terms.borrow_and_update().as_ref().map(|term| term.0);
             if let Some(cell) =
                 seek.choose(self.worker, &Vec::from_iter(terms.iter_mut().map(epoch)))
             {
@@ -144,14 +148,14 @@ impl Session {
                 select_all(Vec::from_iter(terms.iter_mut().map(|it| it.changed().boxed())));
             tokio::select! {
                 (changed, ..) = changes => changed.map_err(|_| Status::unavailable("this coordinator is stopping"))?,
-                _ = counters.changed() => {}
+                _ = endpoints.changed() => {}
                 message = self.inbound.message(), if self.early.is_none() => {
                     let message = message?.ok_or_else(left)?;
                     match message.as_seek() {
                         Some(news) => seek = news,
                         None => self.early = Some(message),
                     }
-                    self.toll.items(1).await;
+                    self.rate_limiter.items(1).await;
                 }
             }
         }
@@ -162,7 +166,7 @@ impl Session {
         while self.early.is_none() {
             let message = self.inbound.message().await?.ok_or_else(left)?;
             match message.as_seek() {
-                Some(_) => self.toll.items(1).await,
+                Some(_) => self.rate_limiter.items(1).await,
                 None => self.early = Some(message),
             }
         }
@@ -172,8 +176,8 @@ impl Session {
     /// `expires` is that of the worker's ticket, if it needs one.
     async fn run(&mut self, seek: pb::Seek, expires: Option<u64>) -> Result<Infallible, Status> {
         let over = || Status::unavailable("this coordinator no longer leads");
-        let (cell, counter) = self.await_cell(seek).await?;
-        let mut terms = self.counter.get_or_init(|| counter.clone()).terms.clone();
+        let (cell, endpoint) = self.await_cell(seek).await?;
+        let mut terms = self.endpoint.get_or_init(|| endpoint.clone()).terms.clone();
         let (epoch, term) = terms.borrow_and_update().clone().ok_or_else(over)?;
         let (worker, mut revoked) = (self.worker, term.revoked());
         let is_revoked =
@@ -183,7 +187,7 @@ impl Session {
             true = async { revoked.wait_for(is_revoked).await.is_ok() } => {
                 Err(Status::unauthenticated(NotAdmitted::Revoked.to_string()))
             }
-            ended = self.serve(pb::ToWorker::welcome(cell, epoch), &counter, &*term) => ended,
+            ended = self.serve(pb::ToWorker::welcome(cell, epoch), &endpoint, &*term) => ended,
             _ = terms.changed() => Err(over()),
         }
     }
@@ -191,13 +195,13 @@ impl Session {
     async fn serve(
         &mut self,
         welcome: pb::ToWorker,
-        counter: &Counter,
-        term: &dyn Term,
+        endpoint: &CellEndpoint,
+        term: &dyn LeaderHandle,
     ) -> Result<Infallible, Status> {
         self.outbox.send(Ok(welcome)).await.map_err(|_| left())?;
         let first = tokio::time::timeout(HELLO_TIMEOUT, self.first_message()).await;
         let mut first = first.map_err(|_| Status::deadline_exceeded("no hello came"))??;
-        let Self { worker, pass, toll, inbound, outbox, .. } = self;
+        let Self { worker, pass, rate_limiter, inbound, outbox, .. } = self;
         let (shown, hello) = (first.mark().cloned().unwrap_or_default(), first.into_hello()?);
         let heard = term.hear(*worker, &shown).await;
         heard.map_err(|error| Status::unavailable(error.message))?;
@@ -213,18 +217,18 @@ impl Session {
                 ErrorCode::Forbidden => Status::permission_denied(error.message),
                 _ => Status::unavailable(error.message),
             })?;
-        toll.joined(listed);
+        rate_limiter.joined(listed);
         tracing::info!(%worker, "a worker joined");
-        let grants = counter.grants.open(*worker);
+        let grants = endpoint.grants.open(*worker);
         let last_asked = Mutex::new(None);
         let last_asked = || last_asked.lock().expect("no holder panics");
         let down = async {
             while let Some(order) = unsent.recv().await {
                 let last = matches!(order, Order::Dismiss { .. });
-                toll.ordered(&order);
+                rate_limiter.ordered(&order);
                 let is_new = grants.apply(&order);
                 let message =
-                    delivery::message(counter, *worker, order, &is_new, term.spares_bucket());
+                    delivery::message(endpoint, *worker, order, &is_new, term.spares_bucket());
                 if let Some(pb::to_worker::Kind::Assign(assign)) = &message.kind {
                     *last_asked() = Some(Digest::of(&assign.request));
                 }
@@ -238,7 +242,7 @@ impl Session {
         let up = async {
             loop {
                 let report = inbound.message().await?.ok_or_else(left)?.into_report(*worker)?;
-                toll.report(&report).await;
+                rate_limiter.report(&report).await;
                 if let Report::Reply(reply) = &report
                     && last_asked().take_if(|asked| *asked == reply.request()).is_some()
                 {

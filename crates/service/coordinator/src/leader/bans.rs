@@ -138,7 +138,7 @@ impl Leader {
             let numbers = unmarked.iter().filter_map(|it| Some(key::parse_verdict(it)?.0));
             overview.verdicts = numbers.fold(overview.verdicts, u64::min);
         });
-        let (overview, mended_records) = (overview?.into_inner(), self.shop.archive.mended());
+        let (overview, mended_records) = (overview?.into_inner(), self.resources.archive.mended());
         Ok(Overview { epoch: self.epoch, core_busy_us, mended_records, ..overview })
     }
 

@@ -21,7 +21,7 @@ impl Leader {
 
     /// A calculator's .wasm file. One copy is mended from the other.
     pub async fn calculator_file(&self, record: CalculatorRecord) -> Result<Bytes> {
-        let read = self.shop.blobs.get_either(&record.blobs()[0], record.digest).await;
+        let read = self.resources.blobs.get_either(&record.blobs()[0], record.digest).await;
         read.map_err(|error| match error.needs_mending() {
             true => unavailable(anyhow::anyhow!("{error}; register the calculator again")),
             false => unavailable(error),
@@ -36,7 +36,7 @@ impl Leader {
         digest: Digest,
         wasm: Bytes,
     ) -> Result<CalculatorRecord> {
-        let (blobs, bytes) = (&self.shop.blobs, wasm.len() as u64);
+        let (blobs, bytes) = (&self.resources.blobs, wasm.len() as u64);
         if let Ok(known) = self.calculator(tenant, circuit).await
             && known.digest == digest
         {

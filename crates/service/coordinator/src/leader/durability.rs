@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures::future::Either;
 use shardproof_protocol::api::ErrorCode;
-use shardproof_store::{Error, Sealed, Unmarked};
+use shardproof_store::{DurableLog, Error, Unmarked};
 use tokio::time::sleep;
 
 use super::{Leader, Result, term_over, unavailable};
@@ -74,7 +74,7 @@ impl<'a, T> Committed<'a, T> {
     /// Waits until a mark holds every commit so far. A refusal has changed nothing, and does not wait.
     pub(crate) async fn acknowledged(self) -> Result<Marked<T>> {
         let answer = self.answer?;
-        self.leader.await_mark(Sealed::await_mark).await.and(Ok(Marked(answer)))
+        self.leader.await_mark(DurableLog::await_mark).await.and(Ok(Marked(answer)))
     }
 
     /// Waits until a mark holds these records. A refusal waits too, since it tells of them.
@@ -141,7 +141,7 @@ impl<'a, T> Committed<'a, T> {
         keys: Keys,
         leave_out: impl FnOnce(&mut T, &[String]),
     ) -> Result<Marked<T>> {
-        let (mut answer, term) = (self.answer?, self.leader.shop.archive.term());
+        let (mut answer, term) = (self.answer?, self.leader.resources.archive.term());
         leave_out(&mut answer, &term.map(|term| term.unmarked(keys)).unwrap_or_default());
         Ok(Marked(answer))
     }
@@ -191,9 +191,9 @@ impl Leader {
     /// Waits in one of the term's ways.
     async fn await_mark<'a, T: Default, F: Future<Output = std::result::Result<T, Error>>>(
         &'a self,
-        wait: impl FnOnce(&'a Sealed) -> F,
+        wait: impl FnOnce(&'a DurableLog) -> F,
     ) -> Result<T> {
-        let Some(term) = self.shop.archive.term() else { return Ok(T::default()) };
+        let Some(term) = self.resources.archive.term() else { return Ok(T::default()) };
         tokio::select! {
             biased;
             marked = async { self.heard().await; wait(term).await } => marked.map_err(unavailable),

@@ -83,12 +83,12 @@ impl Leader {
         let own = lineage.after(after).filter(|it| it.0 == number);
         let records =
             Vec::from_iter(own.map(|(_, it)| (key::generation(tenant, number), encode(it))));
-        self.shop.archive.put(&records).await.map_err(unavailable)?;
+        self.resources.archive.put(&records).await.map_err(unavailable)?;
         Ok(lineage.show(number))
     }
 
     async fn unless_given_up(&self, tenant: &str, record: &str) -> Result<Option<JobRecord>> {
-        match self.shelved(tenant, record.into()).await {
+        match self.contents(tenant, record.into()).await {
             Err(_) if self.is_record_given_up(record).await? => Ok(None),
             job => job.map(Some),
         }

@@ -121,7 +121,8 @@ impl Collector {
         };
         let Circuit { examiner, shard_bytes, .. } = turn.insert(circuit);
         let (examiner, asked, answer) = (examiner.clone(), lot.clone(), reply.answer().clone());
-        if leader.shop.compute(move || asked.examine(&examiner, &answer)).await.ok()?.is_none() {
+        if leader.resources.compute(move || asked.examine(&examiner, &answer)).await.ok()?.is_none()
+        {
             drop(leader.accuse_of_lot(lot, reply, cut, shard_bytes.clone()).await);
             return None;
         }
@@ -130,10 +131,10 @@ impl Collector {
     }
 
     async fn read(&self, shards: Vec<Digest>) -> Option<Circuit> {
-        let shop = &self.leader.shop;
-        let bytes = try_join_all(shards.iter().map(|&it| shop.key(it))).await.ok()?;
+        let resources = &self.leader.resources;
+        let bytes = try_join_all(shards.iter().map(|&it| resources.key(it))).await.ok()?;
         let shard_bytes = bytes.iter().map(|it| it.len() as u64).collect();
-        let examiner = shop.compute(move || Examiner::new(&bytes)).await.ok()??.into();
+        let examiner = resources.compute(move || Examiner::new(&bytes)).await.ok()??.into();
         Some(Circuit { shards, shard_bytes, examiner })
     }
 }

@@ -50,7 +50,7 @@ impl Leader {
 
     /// Whether the feed may have a stand-in.
     pub async fn has_given_up_receipts(&self) -> Result<bool> {
-        let names = given_up(&self.shop.blobs).await.map_err(unavailable)?;
+        let names = given_up(&self.resources.blobs).await.map_err(unavailable)?;
         Ok(names.iter().any(|name| name.trim_start_matches("archive/").starts_with("receipt")))
     }
 
@@ -60,10 +60,10 @@ impl Leader {
         found: Lookup<Stored>,
         all: &GivenUp,
     ) -> Result<SignedReceipt> {
-        let (blobs, record) = (&self.shop.blobs, key::receipt(number));
+        let (blobs, record) = (&self.resources.blobs, key::receipt(number));
         let stored = match found {
             Lookup::Here(stored) => Ok(stored),
-            Lookup::Archived(_) => self.shelved("the receipts", record.clone()).await,
+            Lookup::Archived(_) => self.contents("the receipts", record.clone()).await,
         };
         let (names, error) = match stored {
             Err(error) => (vec![format!("archive/{record}")], error),
@@ -73,8 +73,12 @@ impl Leader {
             },
         };
         let all = all.get_or_try_init(|| given_up(blobs)).await.map_err(unavailable)?;
-        let stand_in =
-            || SignedReceipt::sign(&self.shop.identity, Receipt::stand_in(self.shop.cell, number));
+        let stand_in = || {
+            SignedReceipt::sign(
+                &self.resources.identity,
+                Receipt::stand_in(self.resources.cell, number),
+            )
+        };
         names.iter().any(|name| all.contains(name)).then(stand_in).ok_or(error)
     }
 }

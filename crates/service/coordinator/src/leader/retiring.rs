@@ -10,7 +10,7 @@ use bytes::Bytes;
 use shardproof_digest::Digest;
 use shardproof_protocol::api::{ApiError, ErrorCode};
 use shardproof_prover::CutKey;
-use shardproof_store::Sealed;
+use shardproof_store::DurableLog;
 use tokio::sync::{Notify, RwLock};
 use tokio::time::{sleep, timeout};
 
@@ -85,7 +85,8 @@ impl Leader {
     /// For a circuit whose stored keys are all sound. It keeps them from the late deletes of any that
     /// was retired, and they no longer count as given up.
     pub async fn insure_keys(&self, circuit: Digest, key: &CutKey) -> Result<()> {
-        let (blobs, rows) = (&self.shop.blobs, sources::rows(&key.verifying.relation, key.gates));
+        let (blobs, rows) =
+            (&self.resources.blobs, sources::rows(&key.verifying.relation, key.gates));
         let shards = key.chunks.iter().map(|chunk| keys::key(chunk.shard));
         let all: BTreeSet<_> = shards.chain(sources::blobs(circuit, rows)).collect();
         let noted = given_up(blobs).await.map_err(unavailable)?;
@@ -95,7 +96,9 @@ impl Leader {
                 blobs.has_come_back(&blob).await.map_err(unavailable)?;
             }
         }
-        for blob in blobs.threatened(all, self.shop.host.wall_clock()).await.map_err(unavailable)? {
+        for blob in
+            blobs.threatened(all, self.resources.host.wall_clock()).await.map_err(unavailable)?
+        {
             let is_sound = |bytes: &Bytes| {
                 blob == keys::key(Digest::of(bytes)) || sources::unseal(&blob, bytes).is_some()
             };
@@ -123,12 +126,12 @@ impl Leader {
 
     /// `None` if it is lost.
     async fn stored_key(&self, cut: Digest) -> anyhow::Result<Option<Arc<CutKey>>> {
-        let Some(bytes) = read_cut_key(&self.shop, cut).await? else { return Ok(None) };
-        Ok(self.shop.compute(move || CutKey::from_bytes(&bytes).ok().map(Arc::new)).await?)
+        let Some(bytes) = read_cut_key(&self.resources, cut).await? else { return Ok(None) };
+        Ok(self.resources.compute(move || CutKey::from_bytes(&bytes).ok().map(Arc::new)).await?)
     }
 
     /// Runs for as long as it is polled.
-    pub(crate) async fn delete_retired_shards(&self, term: &Sealed) -> ! {
+    pub(crate) async fn delete_retired_shards(&self, term: &DurableLog) -> ! {
         let mut evidence = NamedKeys::default();
         loop {
             let due = self.peek(|driver| driver.core.ledger(|l| l.retired_with_shards())).await;
@@ -150,7 +153,7 @@ impl Leader {
     /// Returns whether it could be done now.
     async fn delete_shards(
         &self,
-        term: &Sealed,
+        term: &DurableLog,
         retired: Retired,
         evidence: &mut NamedKeys,
     ) -> anyhow::Result<bool> {
@@ -171,15 +174,16 @@ impl Leader {
         term.await_mark().await?;
         term.check_owner().await?;
         // A backup that begins after this finds the circuit retired.
-        if key_hold::is_held(&self.shop.blobs, self.shop.host.wall_clock()).await? {
+        if key_hold::is_held(&self.resources.blobs, self.resources.host.wall_clock()).await? {
             return Ok(false);
         }
         for cut in on_trial {
             spared.keys.extend(self.stored_key(cut).await?);
         }
         if let Some(key) = self.stored_key(retired.cut).await? {
-            let (named, retired) = (evidence.update(&self.shop.blobs).await?, retired.clone());
-            let blobs = self.shop.compute(move || unused(&retired, &key, &spared, named)).await?;
+            let (named, retired) = (evidence.update(&self.resources.blobs).await?, retired.clone());
+            let blobs =
+                self.resources.compute(move || unused(&retired, &key, &spared, named)).await?;
             if self
                 .retiring
                 .claims()
@@ -189,12 +193,15 @@ impl Leader {
                 return Ok(false);
             }
             if !blobs.is_empty() {
-                self.shop.blobs.announce_deletes(&blobs, self.shop.host.wall_clock()).await?;
+                self.resources
+                    .blobs
+                    .announce_deletes(&blobs, self.resources.host.wall_clock())
+                    .await?;
             }
             for blob in blobs {
                 // A deposed leader must not go on, since the next may store the same shard again.
                 let leads = async { anyhow::Ok(self.confirm_term().await?) };
-                self.shop.blobs.retire(&blob, leads).await?;
+                self.resources.blobs.retire(&blob, leads).await?;
             }
         }
         self.call(move |core| core.ledger(|l: &mut Ledger| l.shards_deleted(&retired)))

@@ -132,7 +132,7 @@ impl Leader {
         else {
             return self.refuse_given_up(tenant, batch).await;
         };
-        let proof = copy_proof(&self.shop.blobs, proof, &spans_of(tenant), span).await;
+        let proof = copy_proof(&self.resources.blobs, proof, &spans_of(tenant), span).await;
         let proof = proof.map_err(unavailable)?;
         let adopted =
             self.apply_to(tenant, batch, move |l, t| l.adopt_span(t, span, batch, &proof)).await;

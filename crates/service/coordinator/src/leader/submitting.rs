@@ -186,7 +186,8 @@ impl Leader {
                     if let Some(job) = job.filter(|job| job.witness == digest) {
                         self.mend_witness(job, id, &manifest).await?;
                     }
-                    let stored = Stored::save(&self.shop.blobs, &keys::upload(id), &manifest).await;
+                    let stored =
+                        Stored::save(&self.resources.blobs, &keys::upload(id), &manifest).await;
                     (digest, Ok((manifest.slices, stored.map_err(unavailable)?)))
                 }
             })

@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
 use shardproof_protocol::api::owner_of;
-use shardproof_store::{Error, Sealed};
+use shardproof_store::{DurableLog, Error};
 use tokio::time::sleep;
 
 use super::Leader;
@@ -28,7 +28,7 @@ type Keepers = BTreeMap<Place, Option<u64>>;
 
 impl Leader {
     /// Runs for as long as it is polled.
-    pub(crate) async fn sweep(&self, term: &Sealed) -> ! {
+    pub(crate) async fn sweep(&self, term: &DurableLog) -> ! {
         let mut keepers = BTreeMap::<String, Keepers>::new();
         loop {
             let due = self.peek(|it| it.core.ledger(|l| l.sweeps())).await.unwrap_or_default();
@@ -54,16 +54,16 @@ impl Leader {
     /// Returns how far it came, unless it must wait for a backup.
     async fn sweep_some(
         &self,
-        term: &Sealed,
+        term: &DurableLog,
         sweep: &Sweep,
         known: &mut Keepers,
     ) -> Result<Option<u64>> {
         let Sweep { tenant, numbers, lineage, floor, .. } = sweep;
-        let (archive, blobs) = (&self.shop.archive, &self.shop.blobs);
+        let (archive, blobs) = (&self.resources.archive, &self.resources.blobs);
         self.confirm_term().await?;
         term.await_mark().await?;
         // A backup that begins after this finds them deleted.
-        if key_hold::is_held(blobs, self.shop.host.wall_clock()).await? {
+        if key_hold::is_held(blobs, self.resources.host.wall_clock()).await? {
             return Ok(None);
         }
         // A removal is a generation, which the archive has already.
@@ -99,7 +99,7 @@ impl Leader {
     }
 
     async fn note_deletion(&self, Sweep { tenant, deleted, .. }: &Sweep) -> Result<()> {
-        let (archive, note) = (&self.shop.archive, key::deletion(tenant, *deleted));
+        let (archive, note) = (&self.resources.archive, key::deletion(tenant, *deleted));
         archive.put(&[(note.clone(), encode(deleted))]).await?;
         let all = archive.list(&format!("{}/{}", key::DELETIONS, owner_of(tenant))).await?;
         Ok(each(all.range(..note), async |it| archive.remove(it).await).await.map(drop)?)
@@ -107,14 +107,14 @@ impl Leader {
 
     /// Leaves the job's statement on record with no proof. Returns the job, unless it is gone.
     async fn give_up_proof(&self, sweep: &Sweep, place: Place) -> Result<Option<JobRecord>> {
-        let (archive, tenant) = (&self.shop.archive, &sweep.tenant);
+        let (archive, tenant) = (&self.resources.archive, &sweep.tenant);
         let job: JobRecord = match archive.glance(&place.key(tenant)).await {
             Err(loss) if loss.is_loss() => return Ok(None),
             read => decode(&read?.1)?,
         };
         let statement = StatementRecord::of(tenant, place, &job);
         if let Some((record, own)) = statement.filter(|_| !sweep.lineage.is_removed()) {
-            let _no_merge = self.shop.rewriting.read().await;
+            let _no_merge = self.resources.rewriting.read().await;
             let first = match archive.get(&record).await {
                 Err(loss) if loss.is_loss() => None,
                 read => decode::<StatementRecord>(&read?).ok(),
@@ -139,10 +139,12 @@ impl Leader {
         let near = folders.last().into_iter().flat_map(|&last| sweep.possible_twins(last));
         let unread = Vec::from_iter(near.filter(|it| !known.contains_key(it)));
         let read = async |place: &Place| {
-            Ok::<_, anyhow::Error>(match self.shop.archive.get(&place.key(&sweep.tenant)).await {
-                Err(Error::NotFound(_) | Error::Damaged(_)) => None,
-                job => decode::<JobRecord>(&job?)?.keeper(),
-            })
+            Ok::<_, anyhow::Error>(
+                match self.resources.archive.get(&place.key(&sweep.tenant)).await {
+                    Err(Error::NotFound(_) | Error::Damaged(_)) => None,
+                    job => decode::<JobRecord>(&job?)?.keeper(),
+                },
+            )
         };
         let keepers = each(&unread, read).await?;
         known.extend(unread.into_iter().zip(keepers));

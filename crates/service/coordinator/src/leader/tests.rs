@@ -41,11 +41,11 @@ impl Term for Store {
 }
 
 async fn leader_over(store: Store) -> Leader {
-    let shop = Workshop::new(Blobs::in_memory(), Blobs::in_memory(), Identity::generate());
-    let driver = Driver::recover(Vec::new(), shop.clone(), Policy::default()).await.unwrap();
+    let resources = Resources::new(Blobs::in_memory(), Blobs::in_memory(), Identity::generate());
+    let driver = Driver::recover(Vec::new(), resources.clone(), Policy::default()).await.unwrap();
     let (inbox, calls) = mpsc::channel(8);
     tokio::spawn(driver.run(Arc::new(store), calls));
-    Leader::new(inbox, shop, 1)
+    Leader::new(inbox, resources, 1)
 }
 
 pub(crate) async fn leader() -> Leader {
@@ -66,9 +66,9 @@ async fn callers_who_hang_up_cannot_pile_up_writes() {
 
 #[tokio::test(start_paused = true)]
 async fn a_core_that_takes_no_calls_has_no_pulse() {
-    let shop = Workshop::new(Blobs::in_memory(), Blobs::in_memory(), Identity::generate());
+    let resources = Resources::new(Blobs::in_memory(), Blobs::in_memory(), Identity::generate());
     let (inbox, _untaken) = mpsc::channel(8);
-    let leader = Leader::new(inbox, shop, 1);
+    let leader = Leader::new(inbox, resources, 1);
     tokio::time::sleep(STALL).await;
-    assert!(leader.check_pulse().await.unwrap_err().message.contains("stalled"));
+    assert!(leader.check_heartbeat().await.unwrap_err().message.contains("stalled"));
 }

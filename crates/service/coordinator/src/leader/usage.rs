@@ -114,7 +114,13 @@ impl Leader {
 
     /// `None` if there are none that are sound.
     async fn saved_sums(&self) -> Result<Option<Sums>> {
-        match self.shop.blobs.hasty().get_if(SAVED, |it| unseal(SAVED, it).is_some()).await {
+        match self
+            .resources
+            .blobs
+            .allow_missing()
+            .get_if(SAVED, |it| unseal(SAVED, it).is_some())
+            .await
+        {
             Err(error) if error.needs_mending() => Ok(None),
             bytes => Ok(unseal(SAVED, &bytes.map_err(unavailable)?).and_then(|it| decode(it).ok())),
         }
@@ -134,7 +140,7 @@ impl Leader {
         if sums.saved.is_none_or(|(count, at)| count < sums.receipts && at.elapsed() > PATIENCE) {
             let mut bytes = encode(sums);
             bytes.extend(seal(SAVED, &bytes));
-            match self.shop.blobs.impatient().put(SAVED, bytes.into()).await {
+            match self.resources.blobs.fail_fast().put(SAVED, bytes.into()).await {
                 Ok(()) => sums.saved = Some((sums.receipts, Instant::now())),
                 Err(error) => tracing::warn!("the sums of usage are not saved: {error}"),
             }

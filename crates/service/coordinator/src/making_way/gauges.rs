@@ -26,7 +26,7 @@ impl Node {
 
     async fn machine(&self) -> Machine {
         let cells = self.vitals.cells_led.load(Relaxed).max(1) as f64;
-        match (self.shop.host.is_real(), self.leader()) {
+        match (self.resources.host.is_real(), self.leader()) {
             (false, _) => Machine::AMPLE,
             (true, Ok(_)) => Machine::measure(1.0 / cells).await,
             (true, Err(_)) => Machine::measure(0.0).await,
@@ -35,7 +35,7 @@ impl Node {
 
     /// `None` if a store does not answer.
     async fn distance(&self) -> Option<Duration> {
-        if !self.shop.host.is_real() {
+        if !self.resources.host.is_real() {
             return Some(Duration::ZERO);
         }
         let (began, blobs) = (Instant::now(), self.blobs().without_laggards());
@@ -81,7 +81,7 @@ pub(super) fn plights(
         });
         let (has_jobs, is_short) = look.await.ok()?;
         let (mut machine, mut now) = (Machine::AMPLE, (Duration::ZERO, Duration::ZERO));
-        if has_jobs && node.shop.host.is_real() {
+        if has_jobs && node.resources.host.is_real() {
             let measure =
                 async { if wait >= LATE { node.machine().await } else { Machine::AMPLE } };
             let (waited, far);
@@ -90,7 +90,7 @@ pub(super) fn plights(
         } else {
             sleep(PERIOD).await;
         }
-        let cannot_write = leader.shop.blobs.takes_no_writes().await;
+        let cannot_write = leader.resources.blobs.takes_no_writes().await;
         // The lesser of two leaves out a queue that has passed.
         let condition = node.condition(machine, distance.min(now.1), cannot_write);
         let (lacks_workers, is_unreached) = (has_jobs && is_short, *is_unreached.borrow());

@@ -74,11 +74,11 @@ impl CatchUp {
                 fills.extend(statement.map(|(record, it)| (record, encode(&it))));
             }
         }
-        let shelved = end_of(archive, &archive.list("receipt").await?, key::receipt).await?;
-        let receipts = records.proving.receipts.range(..shelved);
+        let contents = end_of(archive, &archive.list("receipt").await?, key::receipt).await?;
+        let receipts = records.proving.receipts.range(..contents);
         fills.extend(receipts.map(|(&number, receipt)| (key::receipt(number), encode(receipt))));
         let mut paid = BTreeSet::new();
-        for number in feed.count..shelved {
+        for number in feed.count..contents {
             let signed = archived_receipt(archive, blobs, number).await?;
             paid.extend(signed.as_ref().map(|signed| signed.receipt.run));
             feed = FeedHead { count: number + 1, last: signed.map(|signed| signed.digest) };
@@ -105,7 +105,7 @@ impl CatchUp {
             // A leader archives the withdrawn ones.
             ["job", tenant, name] => Place::parse(name)
                 .is_some_and(|it| lineage(tenant).stands(it) && is_archived(tenant, it.batch)),
-            ["receipt", number] => number.parse().is_ok_and(|number: u64| number < shelved),
+            ["receipt", number] => number.parse().is_ok_and(|number: u64| number < contents),
             ["run" | "entry" | "unsolved", run, ..] => is_over(run),
             _ => false,
         };

@@ -10,22 +10,22 @@ use shardproof_protocol::{
 };
 
 use crate::{
-    Workshop, keys,
+    Resources, keys,
     proving::tasks::{Account, Clearance, Done, Issued, Sign},
     records::{ReceiptRecord, Stored},
-    setback::Setback,
     storing::{StoredJournal, StoredValue},
+    task_error::TaskError,
     time::MILLISECOND,
 };
 
 type Lines = BTreeMap<Address, Vec<ReceiptLine>>;
 
 /// It needs only the journal and its audit, so any later leader can draw it up as well.
-pub(super) async fn draft(task: &Account, shop: &Workshop) -> Result<Done, Setback> {
+pub(super) async fn draft(task: &Account, resources: &Resources) -> Result<Done, TaskError> {
     let record = &task.journal.record;
     let journal = match &task.in_memory {
         Some(journal) => journal.clone(),
-        None => task.journal.load(&shop.blobs).await?,
+        None => task.journal.load(&resources.blobs).await?,
     };
     let mut lines = Lines::new();
     let mut in_doubt = BTreeSet::new();
@@ -63,12 +63,12 @@ pub(super) async fn draft(task: &Account, shop: &Workshop) -> Result<Done, Setba
         }
     }
     if let Some(first) = &task.first {
-        let first = first.salvage::<ReceiptRecord>(&shop.blobs).await?;
+        let first = first.salvage::<ReceiptRecord>(&resources.blobs).await?;
         let first = first.map(|it| SignedReceipt::from(it).receipt).unwrap_or_default();
         lines = arrears(first, lines);
     }
     Ok(Done::Drafted(Box::new(Receipt {
-        cell: shop.cell,
+        cell: resources.cell,
         tenant: record.tenant.clone(),
         batch: record.batch,
         run: task.run,
@@ -100,19 +100,19 @@ fn arrears(first: Receipt, mut all: Lines) -> Lines {
     first.workers.into_iter().filter_map(owed).filter(|(_, own)| !own.is_empty()).collect()
 }
 
-pub(super) async fn sign(task: &Sign, shop: &Workshop) -> Result<Done, Setback> {
+pub(super) async fn sign(task: &Sign, resources: &Resources) -> Result<Done, TaskError> {
     let mut work = task.clone();
     if let (None, Some(last)) = (task.head.last, &task.last) {
-        let last = last.salvage::<ReceiptRecord>(&shop.blobs).await?;
+        let last = last.salvage::<ReceiptRecord>(&resources.blobs).await?;
         work.head.last = last.map(|last| SignedReceipt::from(last).digest);
     }
     let save = async |(run, signed): (Id, SignedReceipt)| {
         let (digest, record) = (signed.digest, ReceiptRecord::from(signed));
-        let receipt = Stored::save(&shop.blobs, keys::RECEIPTS, &record).await;
+        let receipt = Stored::save(&resources.blobs, keys::RECEIPTS, &record).await;
         receipt.map(|receipt| Issued { run, receipt, digest })
     };
-    let identity = shop.identity.clone();
-    let signed = shop.compute(move || chain(work, &identity)).await?;
+    let identity = resources.identity.clone();
+    let signed = resources.compute(move || chain(work, &identity)).await?;
     let saves = Vec::from_iter(signed.into_iter().map(save));
     Ok(Done::Signed(try_join_all(saves).await?))
 }

@@ -13,20 +13,20 @@ use super::{
     samples::sample,
 };
 use crate::{
-    Workshop,
+    Resources,
     proving::{
         Places,
         tasks::{Audit, Audited, Clearance, Lack},
     },
     records::{DoubtRecord, RunInputs, RunRecord},
     registrations::read_cut_key,
-    setback::{KeyName, Setback},
     spec::RunSpec,
     storing::StoredJournal,
+    task_error::{KeyName, TaskError},
 };
 
-pub(super) async fn audit(task: &Audit, shop: &Workshop) -> Result<Audited, Setback> {
-    let (journal, is_proved) = (journal(task, shop).await?, task.journal.record.is_proved());
+pub(super) async fn audit(task: &Audit, resources: &Resources) -> Result<Audited, TaskError> {
+    let (journal, is_proved) = (journal(task, resources).await?, task.journal.record.is_proved());
     let mut lines = journal.lines(is_proved);
     lines.retain(|line| line.testimony().is_some() && !task.liars.contains(&line.worker));
     let barriers = task.journal.record.plan().barriers().len();
@@ -45,7 +45,7 @@ pub(super) async fn audit(task: &Audit, shop: &Workshop) -> Result<Audited, Setb
         Ok(Audited { clearance, lacks: matters.then_some(lack), ..Audited::default() })
     };
 
-    let (run, places) = match assign(task, shop).await? {
+    let (run, places) = match assign(task, resources).await? {
         Ok((assignment, places)) => (Run::new(assignment, journal.clone(), u32::MAX), places),
         Err(lack) => return without(lack),
     };
@@ -68,13 +68,13 @@ pub(super) async fn audit(task: &Audit, shop: &Workshop) -> Result<Audited, Setb
         |it: &Request| assignment.request(it.place.chunk, &it.query).digest() == it.digest();
     let fits_doubts = !has_stand_in || doubts.iter().all(|(request, _)| is_asked(request));
     let Some(((disputes, inquiries), survey, queries, run)) =
-        shop.compute(read).await?.filter(|_| fits_doubts)
+        resources.compute(read).await?.filter(|_| fits_doubts)
     else {
         // The stand-in has another witness of the same statement.
         return without(Lack::Slice);
     };
 
-    let mut court = Court::new(shop, places, task);
+    let mut court = Court::new(resources, places, task);
     for (request, replies) in doubts.into_iter().filter(|_| is_first) {
         let signers = replies.iter().map(|it| it.worker).collect();
         court
@@ -127,17 +127,17 @@ pub(super) async fn audit(task: &Audit, shop: &Workshop) -> Result<Audited, Setb
 }
 
 /// If a record is lost, it goes on with the replies that outlived it. Those are judged, but get no pay.
-async fn journal(task: &Audit, shop: &Workshop) -> Result<Journal, Setback> {
-    let mut journal = task.journal.load(&shop.blobs).await?;
+async fn journal(task: &Audit, resources: &Resources) -> Result<Journal, TaskError> {
+    let mut journal = task.journal.load(&resources.blobs).await?;
     if task.journal.entries.contains(&None)
-        && let Ok((assignment, _)) = assign(task, shop).await?
+        && let Ok((assignment, _)) = assign(task, resources).await?
     {
-        let entries = task.journal.replies_beyond_the_loss(task.run, &shop.blobs).await?;
+        let entries = task.journal.replies_beyond_the_loss(task.run, &resources.blobs).await?;
         let mend = move || {
             journal.continue_with(&assignment, &entries);
             journal
         };
-        return shop.compute(mend).await;
+        return resources.compute(mend).await;
     }
     Ok(journal)
 }
@@ -145,16 +145,16 @@ async fn journal(task: &Audit, shop: &Workshop) -> Result<Journal, Setback> {
 /// With the witness of the stand-in, if there is one.
 async fn assign(
     task: &Audit,
-    shop: &Workshop,
-) -> Result<Result<(Assignment, Places), Lack>, Setback> {
+    resources: &Resources,
+) -> Result<Result<(Assignment, Places), Lack>, TaskError> {
     let (own, plan) = (&task.journal.record.inputs, task.journal.record.plan());
     let RunInputs { upload, manifest, .. } = task.stand_in.as_ref().map_or(own, |it| &it.1);
-    let Some(key) = read_cut_key(shop, own.cut).await? else {
+    let Some(key) = read_cut_key(resources, own.cut).await? else {
         tracing::error!(cut = %own.cut, "no answer can be replayed, since both copies of a cut key are lost");
         return Ok(Err(Lack::Key(KeyName { digest: own.cut, bytes: 0 })));
     };
-    match super::assign(spec(task, &key, *upload)?, manifest, plan, shop).await {
-        Err(Setback::Lost(loss)) => {
+    match super::assign(spec(task, &key, *upload)?, manifest, plan, resources).await {
+        Err(TaskError::Lost(loss)) => {
             tracing::error!(run = %task.run, "no answer can be replayed: {loss}");
             Ok(Err(Lack::Slice))
         }
@@ -163,22 +163,22 @@ async fn assign(
 }
 
 /// Each request with its replies, but for those of convicts.
-fn open_doubts(task: &Audit) -> Result<Vec<(Request, Vec<Testimony>)>, Setback> {
+fn open_doubts(task: &Audit) -> Result<Vec<(Request, Vec<Testimony>)>, TaskError> {
     let mut open = Vec::new();
     for DoubtRecord { request, mut replies, .. } in task.doubts.iter().cloned() {
         replies.retain(|it| !task.liars.contains(&it.worker));
         if !replies.is_empty() {
-            open.push((Request::from_bytes(&request).map_err(Setback::lost)?, replies));
+            open.push((Request::from_bytes(&request).map_err(TaskError::lost)?, replies));
         }
     }
     Ok(open)
 }
 
-fn spec(task: &Audit, key: &[u8], upload: Id) -> Result<RunSpec, Setback> {
+fn spec(task: &Audit, key: &[u8], upload: Id) -> Result<RunSpec, TaskError> {
     let RunRecord { tenant, batch, inputs, outline, statement, began, .. } =
         task.journal.record.clone();
     let RunInputs { circuit, cut, .. } = inputs;
-    let key = Arc::new(CutKey::from_bytes(key).map_err(Setback::lost)?);
+    let key = Arc::new(CutKey::from_bytes(key).map_err(TaskError::lost)?);
     let (job, witnesses) = (JobName { tenant, batch, run: task.run }, outline.stacking.witnesses);
     Ok(RunSpec { job, circuit, cut, key, witnesses, statement, upload, began, calculated: None })
 }

@@ -12,16 +12,16 @@ use shardproof_protocol::Address;
 
 use super::file;
 use crate::{
-    Workshop,
+    Resources,
     proving::{
         Conviction, Places,
         tasks::{Audit, Compute, Lack, Slices},
     },
-    setback::{KeyName, Setback},
+    task_error::{KeyName, TaskError},
 };
 
 pub struct Court<'a> {
-    shop: &'a Workshop,
+    resources: &'a Resources,
     places: Places,
     pub convicts: BTreeSet<Address>,
     pub convictions: Vec<Conviction>,
@@ -34,11 +34,11 @@ pub struct Court<'a> {
 }
 
 impl<'a> Court<'a> {
-    pub fn new(shop: &'a Workshop, places: Places, audit: &Audit) -> Self {
+    pub fn new(resources: &'a Resources, places: Places, audit: &Audit) -> Self {
         let (convicts, is_overdue) = (audit.liars.clone(), audit.is_overdue);
         let untried = audit.sitting.as_ref().map(|it| it.untried.clone()).unwrap_or_default();
         let (convictions, lost, lost_keys) = Default::default();
-        Self { shop, places, convicts, convictions, untried, lost, lost_keys, is_overdue }
+        Self { resources, places, convicts, convictions, untried, lost, lost_keys, is_overdue }
     }
 
     /// Holds a trial of these workers, if there is one to hold.
@@ -46,7 +46,7 @@ impl<'a> Court<'a> {
         &mut self,
         signers: BTreeSet<Address>,
         trial: Option<Computation>,
-    ) -> Result<(), Setback> {
+    ) -> Result<(), TaskError> {
         if let Some(trial) = trial
             && let Some(lack) = self.replay(trial).await?
         {
@@ -60,7 +60,7 @@ impl<'a> Court<'a> {
         &mut self,
         mut balance: Balance,
         assignment: &Arc<Assignment>,
-    ) -> Result<(), Setback> {
+    ) -> Result<(), TaskError> {
         let mut lacks = BTreeMap::new();
         while let Some(sums) = balance.next_sums(assignment, &self.uncleared()) {
             let step = Compute::new(sums, &self.places);
@@ -89,7 +89,7 @@ impl<'a> Court<'a> {
     }
 
     /// Returns what it lacked, if anything.
-    pub async fn replay(&mut self, computation: Computation) -> Result<Option<Lack>, Setback> {
+    pub async fn replay(&mut self, computation: Computation) -> Result<Option<Lack>, TaskError> {
         Ok(self.compute(&Compute::new(computation, &self.places)).await?.err())
     }
 
@@ -98,7 +98,7 @@ impl<'a> Court<'a> {
         &mut self,
         assignment: &Arc<Assignment>,
         request: Request,
-    ) -> Result<Result<Bytes, Lack>, Setback> {
+    ) -> Result<Result<Bytes, Lack>, TaskError> {
         let step = Computation::settle(assignment.clone(), request, Vec::new());
         let computed = self.compute(&Compute::new(step, &self.places)).await?;
         Ok(computed.map(|it| it.truth().unwrap_or_default()))
@@ -106,7 +106,7 @@ impl<'a> Court<'a> {
 
     /// Takes a run whose last proof has failed as far as its rewind, with no worker's help. It passes
     /// over a chunk whose slice or key is lost, so that only that chunk's signers stay in doubt.
-    pub async fn finish_blame(&mut self, mut run: Run) -> Result<(), Setback> {
+    pub async fn finish_blame(&mut self, mut run: Run) -> Result<(), TaskError> {
         let (journal, mut passed_over) = (run.journal().clone(), BTreeMap::new());
         run.acknowledge();
         loop {
@@ -156,21 +156,23 @@ impl<'a> Court<'a> {
         }
     }
 
-    async fn compute(&mut self, compute: &Compute) -> Result<Result<Computed, Lack>, Setback> {
-        match super::compute(compute, self.shop).await {
+    async fn compute(&mut self, compute: &Compute) -> Result<Result<Computed, Lack>, TaskError> {
+        match super::compute(compute, self.resources).await {
             Ok(outcome) => {
                 self.convicts.extend(outcome.lies.iter().map(|(verdict, _)| verdict.worker()));
-                self.convictions.extend(file(self.shop, &outcome.lies).await?);
+                self.convictions.extend(file(self.resources, &outcome.lies).await?);
                 Ok(Ok(outcome.computed))
             }
-            Err(setback) => {
-                let lack = match setback {
-                    Setback::LostKey(key, _) | Setback::Unreadable(Some(key), _) => Lack::Key(key),
-                    Setback::Lost(_) => Lack::Slice,
-                    Setback::Unreadable(None, _) if self.is_overdue => Lack::Slice,
-                    _ => return Err(setback),
+            Err(task_error) => {
+                let lack = match task_error {
+                    TaskError::LostKey(key, _) | TaskError::Unreadable(Some(key), _) => {
+                        Lack::Key(key)
+                    }
+                    TaskError::Lost(_) => Lack::Slice,
+                    TaskError::Unreadable(None, _) if self.is_overdue => Lack::Slice,
+                    _ => return Err(task_error),
                 };
-                tracing::error!("some answers cannot be replayed: {setback}");
+                tracing::error!("some answers cannot be replayed: {task_error}");
                 match lack {
                     Lack::Key(key) => self.lost_keys.extend([key]),
                     Lack::Slice => self.lost.extend(compute.slices().map(|it| (it.chunk, it))),

@@ -8,9 +8,9 @@ use shardproof_prover::InputKind;
 use shardproof_store::{Error, part_key};
 
 use crate::{
-    Workshop, keys,
+    Resources, keys,
     proving::tasks::Slices,
-    setback::{KeyName, Setback},
+    task_error::{KeyName, TaskError},
 };
 
 const COPIES_AT_ONCE: usize = 4;
@@ -18,18 +18,21 @@ const COPIES_AT_ONCE: usize = 4;
 type Sources = [(InputKind, Source)];
 
 /// It gives up soon: its task is tried again, and holds no memory meanwhile.
-pub(super) async fn fetch(shop: &Workshop, sources: &Sources) -> Result<Vec<Bytes>, Setback> {
+pub(super) async fn fetch(
+    resources: &Resources,
+    sources: &Sources,
+) -> Result<Vec<Bytes>, TaskError> {
     let (keys, slices) = sources.split_at(sources.partition_point(|(kind, _)| kind.is_key()));
-    let (keys, slices) = try_join(read(shop, keys), read_either(shop, slices)).await?;
+    let (keys, slices) = try_join(read(resources, keys), read_either(resources, slices)).await?;
     Ok([keys, slices].concat())
 }
 
 /// Returns those that it could not read. If there are none, a write that has failed is an error.
 pub(super) async fn make_spares(
-    shop: &Workshop,
+    resources: &Resources,
     chunks: &[Slices],
-) -> Result<Vec<Slices>, Setback> {
-    let copies = Vec::from_iter(chunks.iter().map(|slices| make_spare(shop, &slices.sources)));
+) -> Result<Vec<Slices>, TaskError> {
+    let copies = Vec::from_iter(chunks.iter().map(|slices| make_spare(resources, &slices.sources)));
     let copies: Vec<_> = stream::iter(copies).buffered(COPIES_AT_ONCE).collect().await;
     let (mut unread, mut written) = (Vec::new(), Ok(()));
     for (slices, copy) in chunks.iter().zip(copies) {
@@ -45,42 +48,51 @@ pub(super) async fn make_spares(
 }
 
 /// The outer error is the read's, and the inner one the write's.
-async fn make_spare(shop: &Workshop, slices: &Sources) -> Result<Result<(), Setback>, Setback> {
-    let _memory = shop.memory.take(slices.iter().map(|(_, slice)| 2 * slice.bytes).sum()).await;
-    let bytes = read(shop, slices).await?.concat();
-    Ok(shop.blobs.put(&keys::spare(slices), bytes.into()).await.map_err(Into::into))
+async fn make_spare(
+    resources: &Resources,
+    slices: &Sources,
+) -> Result<Result<(), TaskError>, TaskError> {
+    let _memory =
+        resources.memory.take(slices.iter().map(|(_, slice)| 2 * slice.bytes).sum()).await;
+    let bytes = read(resources, slices).await?.concat();
+    Ok(resources.blobs.put(&keys::spare(slices), bytes.into()).await.map_err(Into::into))
 }
 
-async fn read_either(shop: &Workshop, slices: &Sources) -> Result<Vec<Bytes>, Setback> {
-    let loss = match read(shop, slices).await {
-        Err(loss @ (Setback::Lost(_) | Setback::Passing(_) | Setback::Unreadable(..))) => loss,
+async fn read_either(resources: &Resources, slices: &Sources) -> Result<Vec<Bytes>, TaskError> {
+    let loss = match read(resources, slices).await {
+        Err(loss @ (TaskError::Lost(_) | TaskError::Transient(_) | TaskError::Unreadable(..))) => {
+            loss
+        }
         read => return read,
     };
     let spare = keys::spare(slices);
     // Most chunks have none, and a read takes seconds to believe that.
-    if !shop.blobs.list(spare.rsplit_once('/').unwrap_or_default().0).await?.contains(&spare) {
+    if !resources.blobs.list(spare.rsplit_once('/').unwrap_or_default().0).await?.contains(&spare) {
         return Err(loss);
     }
     let parts = slices.iter().scan(0, |end, (kind, slice)| {
         *end += slice.bytes;
         Some((*kind, Source { key: part_key(&spare, *end - slice.bytes..*end), ..*slice }))
     });
-    read(shop, &Vec::from_iter(parts)).await
+    read(resources, &Vec::from_iter(parts)).await
 }
 
 /// For a failed read of this key, or else of a slice.
-pub(super) fn unread(key: Option<KeyName>, error: Error) -> Setback {
+pub(super) fn unread(key: Option<KeyName>, error: Error) -> TaskError {
     match (key, &error) {
-        (_, Error::Unreadable(_)) => Setback::Unreadable(key, error.to_string()),
-        (Some(key), _) if error.is_loss() => Setback::LostKey(key, format!("{error:#}")),
+        (_, Error::Unreadable(_)) => TaskError::Unreadable(key, error.to_string()),
+        (Some(key), _) if error.is_loss() => TaskError::LostKey(key, format!("{error:#}")),
         _ => error.into(),
     }
 }
 
-pub(super) async fn read(shop: &Workshop, sources: &Sources) -> Result<Vec<Bytes>, Setback> {
+pub(super) async fn read(
+    resources: &Resources,
+    sources: &Sources,
+) -> Result<Vec<Bytes>, TaskError> {
     let inputs = sources.iter().map(async |(kind, source)| {
-        let store = if kind.is_key() { &shop.key_blobs } else { &shop.blobs };
-        let read = store.at_most(source.bytes).impatient().get(&source.key, source.digest).await;
+        let store = if kind.is_key() { &resources.key_blobs } else { &resources.blobs };
+        let read = store.at_most(source.bytes).fail_fast().get(&source.key, source.digest).await;
         let key = KeyName { digest: source.digest, bytes: source.bytes };
         read.map_err(|error| unread(kind.is_key().then_some(key), error))
     });

@@ -15,7 +15,7 @@ use super::court::Court;
 use crate::{
     proving::tasks::{Audit, Audited, Clearance, LineName, Sitting},
     records::Replayed,
-    setback::Setback,
+    task_error::TaskError,
 };
 
 /// Each turn reads the journal again, and costs a commit.
@@ -53,7 +53,7 @@ pub(super) async fn replay(
     court: &mut Court<'_>,
     lines: Vec<Line<'_>>,
     (assignment, queries, survey): (&Arc<Assignment>, &[Query], Survey),
-) -> Result<Audited, Setback> {
+) -> Result<Audited, TaskError> {
     let record = &task.journal.record;
     let Sitting { mut lacked, mut recomputed, .. } = task.sitting.clone().unwrap_or_default();
     let (costs, is_tried) = (record.plan().usual_costs(), court.untried.is_empty());

@@ -14,7 +14,7 @@ use shardproof_prover::Query;
 use super::court::Court;
 use crate::{
     proving::tasks::{Audit, Audited},
-    setback::Setback,
+    task_error::TaskError,
 };
 
 /// Blame is paid for too. So one sample for this many chunks is the most that goes to workers whose
@@ -28,7 +28,7 @@ pub(super) async fn sample(
     lines: Vec<Line<'_>>,
     assignment: &Arc<Assignment>,
     queries: &[Query],
-) -> Result<Audited, Setback> {
+) -> Result<Audited, TaskError> {
     let (mut rng, costs) =
         (ChaCha12Rng::from_seed(task.seed), task.journal.record.plan().usual_costs());
     let signed = |line: &Line| line.request(assignment, queries).zip(line.testimony());

@@ -7,11 +7,11 @@ use std::collections::BTreeSet;
 use shardproof_accountable::{Commits, Head};
 use shardproof_circuit::generate::Kind;
 use shardproof_coordinator::{
-    Workshop,
+    Resources,
     proving::{Done, Event, Proving, Rules, Task, Work},
     records::{EntryRecord, Journal, Lookup, ProvingRecords, ReceiptRecord, Stored},
-    setback::Setback,
     storing::StoredValue,
+    task_error::TaskError,
     time::{MILLISECOND, SECOND},
 };
 use shardproof_protocol::{Id, Identity, Reply, Request, SignedReceipt, api::Credit};
@@ -76,7 +76,9 @@ async fn nor_is_one_among_more_than_the_allowance() {
     for seed in 0..32 {
         let Work::Audit(audit) = &mut task.work else { unreachable!() };
         (audit.allowance, audit.seed) = (CHUNKS as usize / 2, [seed; 32]);
-        let Ok(Done::Audited(done)) = service.shop.perform(&task).await else { unreachable!() };
+        let Ok(Done::Audited(done)) = service.resources.perform(&task).await else {
+            unreachable!()
+        };
         assert_eq!(done.convictions.len(), 1, "{seed}");
     }
 }
@@ -156,7 +158,7 @@ async fn a_sample_costs_the_rows_of_all_its_lanes() {
 
 #[tokio::test]
 async fn an_audit_that_waits_for_the_store_holds_up_no_other_tenants() {
-    let allowed = allowances(Some(|_| Err(Setback::Passing("it is the test's".into())))).await;
+    let allowed = allowances(Some(|_| Err(TaskError::Transient("it is the test's".into())))).await;
     assert_eq!(allowed, [allowed[0]; 2]);
 }
 
@@ -183,7 +185,7 @@ async fn paid_lines(service: &mut Service) -> usize {
     let mut paid = 0;
     for (_, found) in service.core.proving(|it| it.receipts(0, 100)) {
         let Lookup::Here(stored) = found else { panic!("it is archived") };
-        let record: ReceiptRecord = stored.load(&service.shop.blobs).await.unwrap();
+        let record: ReceiptRecord = stored.load(&service.resources.blobs).await.unwrap();
         let lines = SignedReceipt::from(record).receipt.workers.into_iter().flat_map(|it| it.lines);
         paid += lines.filter(|it| it.credit.is_earned()).count();
     }
@@ -196,7 +198,7 @@ async fn honest_work_is_paid_however_many_runs_wait_and_with_no_allowance_left()
     while let Some(mut task) = service.tasks.pop_front() {
         let Work::Audit(audit) = &mut task.work else { unreachable!() };
         audit.allowance = 0;
-        let done = service.shop.perform(&task).await;
+        let done = service.resources.perform(&task).await;
         service.core.proving(|it| it.finished(task, done));
         service.run(100 * MILLISECOND, truth).await;
     }
@@ -208,7 +210,7 @@ async fn an_audit_that_panics_holds_up_no_other_and_is_left_to_the_next_leader()
     let mut service = with_cancelled_runs(2).await;
     let task = service.tasks.pop_front().unwrap();
     service.holds = |_| false;
-    service.core.proving(|it| it.finished(task, Err(Setback::Bug("it is the test's".into()))));
+    service.core.proving(|it| it.finished(task, Err(TaskError::Bug("it is the test's".into()))));
     service.run(SECOND, truth).await;
     assert_eq!(paid_lines(&mut service).await, CHUNKS as usize);
     service.core = service.store.elect(service.now, &service.cut).unwrap();
@@ -230,7 +232,9 @@ async fn an_audit_or_a_receipt_that_panics_is_tried_again_in_the_same_term() {
         service.run(SECOND, truth).await;
         let task = service.tasks.pop_front().unwrap();
         service.holds = |_| false;
-        service.core.proving(|it| it.finished(task, Err(Setback::Bug("it is the test's".into()))));
+        service
+            .core
+            .proving(|it| it.finished(task, Err(TaskError::Bug("it is the test's".into()))));
         service.run(61 * SECOND, truth).await;
         assert_eq!(paid_lines(&mut service).await, CHUNKS as usize);
     }
@@ -288,7 +292,7 @@ async fn an_audit_keeps_one_sample_of_its_allowance_for_each_replay() {
     service.core.ledger(|l| l.cancel("tenant", 0)).unwrap();
     service.run(SECOND, only_wires).await;
     let task = service.tasks.pop_front().expect("the run is audited");
-    let Ok(Done::Audited(done)) = service.shop.perform(&task).await else {
+    let Ok(Done::Audited(done)) = service.resources.perform(&task).await else {
         panic!("the audit failed")
     };
     assert_eq!((done.clearance.passed.len(), done.samples), (4, CHUNKS as usize));
@@ -320,7 +324,9 @@ async fn one_liar_cannot_use_up_the_audit_of_an_unproved_run() {
     let mut task = service.tasks.pop_front().expect("the run is audited");
     let Work::Audit(audit) = &mut task.work else { unreachable!() };
     audit.allowance = 3;
-    let Ok(Done::Audited(done)) = service.shop.perform(&task).await else { panic!("it failed") };
+    let Ok(Done::Audited(done)) = service.resources.perform(&task).await else {
+        panic!("it failed")
+    };
     assert_eq!((service.faulty(), done.clearance.passed), (1, [1, 2, 3].map(address).into()));
 }
 
@@ -341,16 +347,17 @@ async fn every_honest_worker_is_paid_for_a_spoiled_attempt_and_a_second_liar_is_
 
 /// The rows that each audit may replay, of twenty runs of one tenant and then one of another.
 /// Each has the `outcome` of its allowance, if there is one.
-async fn allowances(outcome: Option<fn(usize) -> Result<Done, Setback>>) -> Vec<usize> {
+async fn allowances(outcome: Option<fn(usize) -> Result<Done, TaskError>>) -> Vec<usize> {
     allowances_with_lanes(0, outcome).await
 }
 
 /// The same, in the rows of one lane.
 async fn allowances_with_lanes(
     log_lanes: u8,
-    outcome: Option<fn(usize) -> Result<Done, Setback>>,
+    outcome: Option<fn(usize) -> Result<Done, TaskError>>,
 ) -> Vec<usize> {
-    let shop = Workshop::new(Blobs::in_memory(), Blobs::in_memory(), Identity::from_seed([1; 32]));
+    let resources =
+        Resources::new(Blobs::in_memory(), Blobs::in_memory(), Identity::from_seed([1; 32]));
     let ((mut core, cut), mut store) = (core_with_a_circuit(), Store::default());
     let run = submit(&mut core, &cut, 0);
     core.ledger(|l| l.cancel("tenant", 0)).unwrap();
@@ -385,7 +392,7 @@ async fn allowances_with_lanes(
                 allowed.push(audit.allowance << record.outline.log_chunk);
                 let done = match outcome {
                     Some(outcome) => outcome(audit.allowance),
-                    None => shop.perform(&task).await,
+                    None => resources.perform(&task).await,
                 };
                 proving.finished(task, done);
             }

@@ -6,7 +6,7 @@ use shardproof_circuit::generate::Kind;
 use shardproof_coordinator::{
     keys,
     proving::{Task, Work},
-    setback::Setback,
+    task_error::TaskError,
     time::{MILLISECOND, SECOND},
 };
 use shardproof_protocol::{Request, api::Credit};
@@ -20,7 +20,7 @@ use crate::{
 };
 
 async fn stored(service: &Service) -> usize {
-    service.shop.blobs.list(keys::JOURNALS).await.unwrap().len()
+    service.resources.blobs.list(keys::JOURNALS).await.unwrap().len()
 }
 
 fn is_put(task: &Task) -> bool {
@@ -75,7 +75,7 @@ async fn a_body_that_the_bucket_refuses_is_given_up_once_its_run_is_proved_and_n
     service.holds = is_put;
     service.run(5100 * MILLISECOND, all_but_the_opening).await;
     let refuse = |service: &mut Service| {
-        let (put, full) = (service.tasks.pop_front().unwrap(), Setback::Passing("full".into()));
+        let (put, full) = (service.tasks.pop_front().unwrap(), TaskError::Transient("full".into()));
         service.core.proving(|it| it.finished(put, Err(full)));
     };
     refuse(&mut service);
@@ -169,7 +169,7 @@ async fn a_crash_changes_no_line_of_the_receipt() {
             service.run(10 * MILLISECOND, truth).await;
         }
         if crash == Some(true) {
-            service.shop.blobs.delete_prefix(keys::JOURNALS).await.unwrap();
+            service.resources.blobs.delete_prefix(keys::JOURNALS).await.unwrap();
             service.elect_on(service.store.clone());
         }
         service.holds = |_| false;

@@ -7,8 +7,8 @@ use shardproof_coordinator::{
     ledger::{FinishedUpload, Prior},
     proving::Work,
     records::{Cause, Lookup, Manifest, ReceiptRecord, Statement, Stored},
-    setback::Setback,
     storing::StoredValue,
+    task_error::TaskError,
     time::SECOND,
 };
 use shardproof_digest::Digest;
@@ -35,7 +35,7 @@ fn open(service: &mut Service) -> Id {
 async fn store(service: &mut Service, upload: Id, chunks: u32) {
     for (number, slice) in (0..chunks).zip(slices(&service.cut)) {
         let (pack, bytes) = (keys::pack(upload, slice.pack), &service.cut.slices[number as usize]);
-        service.shop.blobs.put(&pack, bytes.clone().into()).await.unwrap();
+        service.resources.blobs.put(&pack, bytes.clone().into()).await.unwrap();
         service.core.ledger(|it| it.slice_stored(upload, number, slice));
     }
 }
@@ -54,7 +54,7 @@ async fn submit(service: &mut Service, upload: Id) {
     let (public, slices) = (service.cut.public.clone(), slices(&service.cut));
     let log_chunk = service.cut.key.log_chunk;
     let manifest = Manifest { public: format_public(&public), log_chunk, slices: slices.clone() };
-    let manifest = Stored::save(&service.shop.blobs, &keys::upload(upload), &manifest).await;
+    let manifest = Stored::save(&service.resources.blobs, &keys::upload(upload), &manifest).await;
     let witness = Ok((slices, manifest.unwrap()));
     let finished = FinishedUpload { public, digest: Digest::default(), witness };
     service.core.ledger(|it| it.submit("tenant", upload, finished, &Prior::default())).unwrap();
@@ -66,7 +66,7 @@ async fn receipts(service: &mut Service) -> Vec<Receipt> {
     let mut all = Vec::new();
     for (_, found) in service.core.proving(|it| it.receipts(0, usize::MAX)) {
         let Lookup::Here(stored) = found else { panic!("nothing is archived") };
-        let record: ReceiptRecord = stored.load(&service.shop.blobs).await.unwrap();
+        let record: ReceiptRecord = stored.load(&service.resources.blobs).await.unwrap();
         all.push(SignedReceipt::from(record).receipt);
     }
     all.retain(|it| it.batch == 1);
@@ -165,14 +165,14 @@ async fn the_next_leader_pays_them_though_their_slices_were_only_in_memory() {
     let upload = open(&mut service);
     for (number, slice) in (0..ARRIVED).zip(slices(&service.cut)) {
         let bytes = service.cut.slices[number as usize].clone();
-        service.shop.blobs.hold(&keys::pack(upload, slice.pack), bytes.into());
+        service.resources.blobs.hold(&keys::pack(upload, slice.pack), bytes.into());
         service.core.ledger(|it| it.slice_stored(upload, number, slice));
     }
     service.run(SECOND, truth).await;
     service.holds = |task| matches!(task.work, Work::Audit(_));
     service.core.ledger(|it| it.abandon(upload));
     service.run(SECOND, truth).await;
-    service.shop.blobs.let_go(&[keys::upload(upload)]);
+    service.resources.blobs.let_go(&[keys::upload(upload)]);
     service.change_leader();
     assert_eq!(paid(&receipts(&mut service).await, upload), Vec::from_iter(0..ARRIVED));
 }
@@ -185,7 +185,8 @@ async fn a_bucket_that_takes_no_manifest_keeps_the_upload_for_five_minutes_at_mo
         service.core.ledger(|it| it.abandon(upload));
         service.run(SECOND, truth).await;
         assert!(service.core.keep().uploads.contains(&upload));
-        let (task, full) = (service.tasks.pop_front().unwrap(), Setback::Passing("full".into()));
+        let (task, full) =
+            (service.tasks.pop_front().unwrap(), TaskError::Transient("full".into()));
         service.now += seconds * SECOND;
         service.holds = |_| false;
         service.core.at(service.now).proving(|it| it.finished(task, Err(full)));
@@ -211,7 +212,7 @@ async fn the_answers_at_the_barrier_where_a_witness_is_refused_are_paid() {
     store(&mut service, upload, ARRIVED).await;
     service.run(SECOND, truth).await;
     let (junk, last) = (crate::rig::packed_alone(b"junk"), CHUNKS - 1);
-    service.shop.blobs.put(&keys::pack(upload, junk.pack), "junk".into()).await.unwrap();
+    service.resources.blobs.put(&keys::pack(upload, junk.pack), "junk".into()).await.unwrap();
     service.core.ledger(|it| it.slice_stored(upload, last, junk));
     service.core.proving(|it| it.give_up(upload, last));
     service.run(SECOND, |_, _| Vec::new()).await;

@@ -87,7 +87,7 @@ async fn it_is_proved_while_the_archive_lags_and_published_once_that_moves() {
     let statement = Statement::new(CIRCUIT, 1, &public);
     let stored = service.core.ledger(|l| l.stored_proofs("tenant", statement));
     let stored = Vec::from_iter(stored.into_iter().map(|it| it.proof));
-    let proof = find_proof(&service.shop, &service.cut.key, statement, &stored).await.unwrap();
+    let proof = find_proof(&service.resources, &service.cut.key, statement, &stored).await.unwrap();
     let prior = Prior { proof, ..Prior::default() };
     let mut repeat = |batch| {
         service.core.ledger(|l| l.open("tenant", batch, statement, public.clone(), None, &prior))

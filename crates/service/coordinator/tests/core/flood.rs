@@ -43,7 +43,7 @@ async fn no_stranger_is_asked_while_256_replays_wait_and_a_newcomer_gets_the_fir
     assert_eq!(service.asked, []);
 
     let replay = service.tasks.pop_front().unwrap();
-    let done = service.shop.perform(&replay).await;
+    let done = service.resources.perform(&replay).await;
     service.core.proving(|it| it.finished(replay, done));
     service.run(SECOND, truth).await;
     assert_eq!(service.faulty(), 1);
@@ -136,7 +136,7 @@ async fn a_circuit_is_paused_while_512_replays_wait_for_its_damaged_key() {
     for (signers, is_paused) in [(511, false), (512, true)] {
         let mut service = with_junk_of(signers).await;
         let shard = keys::key(Digest::of(&service.cut.shards[0]));
-        service.shop.blobs.put(&shard, "damaged".into()).await.unwrap();
+        service.resources.blobs.put(&shard, "damaged".into()).await.unwrap();
         service.holds = |_| false;
         service.run(10 * SECOND, truth).await;
         assert_eq!(replays_on_record(&service), signers as usize);

@@ -4,14 +4,14 @@ use bytes::Bytes;
 use shardproof_accountable::Rivals;
 use shardproof_circuit::generate::Kind;
 use shardproof_coordinator::{
-    Workshop, keys,
+    Resources, keys,
     ledger::Prior,
     proving::{Done, Task, Work},
     records::{
         EntryRecord, Lookup, ReceiptRecord, Statement, VERDICTS_A_PAGE, decode, encode, key,
     },
-    setback::Setback,
     storing::StoredValue,
+    task_error::TaskError,
     time::{MILLISECOND, SECOND},
 };
 use shardproof_digest::Digest;
@@ -56,7 +56,7 @@ impl Service {
     async fn set_shards(&self, value: fn(&[u8]) -> &[u8]) {
         for shard in &self.cut.shards {
             let value = value(shard).to_vec().into();
-            self.shop.blobs.put(&keys::key(Digest::of(shard)), value).await.unwrap();
+            self.resources.blobs.put(&keys::key(Digest::of(shard)), value).await.unwrap();
         }
     }
 
@@ -66,7 +66,7 @@ impl Service {
 
     pub async fn damage_shard(&self, chunk: u32) {
         let key = keys::key(Digest::of(&self.cut.shards[chunk as usize]));
-        self.shop.blobs.put(&key, "damaged".into()).await.unwrap();
+        self.resources.blobs.put(&key, "damaged".into()).await.unwrap();
     }
 
     /// Whether any receipt pays worker 1, whom the mending of a key convicts so late.
@@ -96,9 +96,9 @@ impl Service {
 
     pub async fn damage_slice(&self, chunk: usize) {
         let pack = Digest::of(&self.cut.slices[chunk]).to_string();
-        let blobs = self.shop.blobs.list(keys::UPLOADS).await.unwrap();
+        let blobs = self.resources.blobs.list(keys::UPLOADS).await.unwrap();
         let blob = blobs.iter().find(|it| it.contains(&pack)).unwrap();
-        self.shop.blobs.put(blob, "damaged".into()).await.unwrap();
+        self.resources.blobs.put(blob, "damaged".into()).await.unwrap();
     }
 
     /// Until each task that waits for them has been tried again.
@@ -125,10 +125,10 @@ impl Service {
     }
 
     pub async fn damage_blobs(&self, folder: &str) {
-        let blobs = self.shop.blobs.list(folder).await.unwrap();
+        let blobs = self.resources.blobs.list(folder).await.unwrap();
         assert!(!blobs.is_empty());
         for blob in blobs {
-            self.shop.blobs.put(&blob, "damaged".into()).await.unwrap();
+            self.resources.blobs.put(&blob, "damaged".into()).await.unwrap();
         }
     }
 
@@ -137,7 +137,8 @@ impl Service {
         else {
             panic!("there is no receipt {number}")
         };
-        SignedReceipt::from(stored.load::<ReceiptRecord>(&self.shop.blobs).await.unwrap()).receipt
+        SignedReceipt::from(stored.load::<ReceiptRecord>(&self.resources.blobs).await.unwrap())
+            .receipt
     }
 
     /// The batch's only worker lies, and nothing can convict it. The tenant then skips the batch.
@@ -452,9 +453,11 @@ async fn later_verdicts_are_archived_though_a_key_is_not_mended() {
     service.now += 7 * DAY;
     service.run(SECOND, truth).await;
     // This rig archives nothing, so a page that is due stays due.
-    let was_due = service.core.proving(|it| it.verdict_shelf().is_some());
+    let was_due = service.core.proving(|it| it.verdicts_to_archive().is_some());
     service.mend_shards().await;
-    assert!(service.receipts() == 1 && service.core.proving(|it| it.verdict_shelf().is_some()));
+    assert!(
+        service.receipts() == 1 && service.core.proving(|it| it.verdicts_to_archive().is_some())
+    );
     assert!(was_due, "the page waits for a receipt that waits for the key");
 }
 
@@ -462,7 +465,7 @@ async fn later_verdicts_are_archived_though_a_key_is_not_mended() {
 async fn a_leader_that_has_yet_to_read_that_page_pays_none_of_its_convicts() {
     let mut service = proved_with_untried_junk().await;
     service.fill_a_page_of_verdicts(Identity::from_seed([2; 32]).address()).await;
-    let (_, page) = service.core.proving(|it| it.verdict_shelf()).unwrap().records.remove(0);
+    let (_, page) = service.core.proving(|it| it.verdicts_to_archive()).unwrap().records.remove(0);
     service.core.proving(|it| it.verdicts_archived(0));
     service.run(SECOND, truth).await;
     // As an earlier version left it.
@@ -610,16 +613,16 @@ async fn a_receipt_from_memory_reads_nothing_and_is_what_a_later_leader_would_dr
     let mut service = Service::start(4).await;
     service.holds = |task| matches!(task.work, Work::Account(_));
     let empty =
-        Workshop::new(Blobs::in_memory(), Blobs::in_memory(), service.shop.identity.clone());
+        Resources::new(Blobs::in_memory(), Blobs::in_memory(), service.resources.identity.clone());
     let mut drafts = Vec::new();
-    for shop in [empty, service.shop.clone()] {
+    for resources in [empty, service.resources.clone()] {
         while !service.tasks.iter().any(service.holds) {
             service.run(10 * MILLISECOND, truth).await;
         }
         let task = service.tasks.iter().find(|task| (service.holds)(task)).unwrap();
         let Work::Account(account) = &task.work else { unreachable!() };
         assert_eq!(account.in_memory.is_some(), drafts.is_empty());
-        let Ok(Done::Drafted(draft)) = shop.perform(task).await else {
+        let Ok(Done::Drafted(draft)) = resources.perform(task).await else {
             panic!("there is no draft")
         };
         drafts.push(draft);
@@ -873,7 +876,9 @@ async fn a_spare_whose_write_fails_is_written_again() {
     service.run(20 * MILLISECOND, truth).await;
     let spare = service.tasks.iter().position(|it| matches!(it.work, Work::MakeSpares(_)));
     let task = service.tasks.remove(spare.unwrap()).unwrap();
-    service.core.proving(|it| it.finished(task, Err(Setback::Passing("it is the test's".into()))));
+    service
+        .core
+        .proving(|it| it.finished(task, Err(TaskError::Transient("it is the test's".into()))));
     service.holds = |task| matches!(task.work, Work::Compute(_));
     service.run(SECOND, truth).await;
     service.damage_slice(0).await;

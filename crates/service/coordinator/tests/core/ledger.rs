@@ -6,7 +6,7 @@ use shardproof_circuit::generate::Kind;
 use shardproof_coordinator::{
     keys::SliceRef,
     ledger::{Event, FinishedUpload, Ledger, Limits, Prior},
-    records::{Calculated, Cause, Lookup, Shelved, SpanPlan, Statement, Stored, key},
+    records::{BatchContents, Calculated, Cause, Lookup, SpanPlan, Statement, Stored, key},
     spec::RunSpec,
     time::{MILLISECOND, SECOND},
 };
@@ -388,13 +388,13 @@ fn old_batches_move_to_the_archive_and_are_still_listed() {
     (0..5).for_each(|batch| desk.ledger.skip(TENANT, batch).unwrap());
     desk.events();
     // No proof is archived before the record of its key.
-    let due = |desk: &Desk| desk.ledger.due_shelves().next().unwrap().shelved;
-    assert_eq!(due(&desk), Shelved::Circuits { tenant: TENANT.into(), ids: vec![CIRCUIT] });
+    let due = |desk: &Desk| desk.ledger.due_shelves().next().unwrap().contents;
+    assert_eq!(due(&desk), BatchContents::Circuits { tenant: TENANT.into(), ids: vec![CIRCUIT] });
     assert_eq!(desk.ledger.circuit_records(TENANT, &[CIRCUIT])[0].0, key::circuit(TENANT, CIRCUIT));
     desk.ledger.circuits_archived(TENANT, &[CIRCUIT]);
     assert_eq!(
         due(&desk),
-        Shelved::Batches { tenant: TENANT.into(), lineage: <_>::default(), end: 3 }
+        BatchContents::Batches { tenant: TENANT.into(), lineage: <_>::default(), end: 3 }
     );
     assert_eq!(desk.ledger.batch_records(TENANT, 3).len(), 3);
     desk.ledger.archived(TENANT, 3);

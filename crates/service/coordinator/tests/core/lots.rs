@@ -45,7 +45,8 @@ async fn receipt(service: &mut Service) -> Receipt {
     let mut all = Vec::new();
     for (_, found) in service.core.proving(|it| it.receipts(0, usize::MAX)) {
         let Lookup::Here(stored) = found else { panic!("nothing is archived") };
-        let record = stored.salvage::<ReceiptRecord>(&service.shop.blobs).await.unwrap().unwrap();
+        let record =
+            stored.salvage::<ReceiptRecord>(&service.resources.blobs).await.unwrap().unwrap();
         all.push(SignedReceipt::from(record).receipt);
     }
     all.retain(|it| it.workers.iter().any(|it| it.worker == WORKER));

@@ -1,6 +1,7 @@
 //! The core in virtual time.
 
 mod acceptance;
+mod allowlists;
 mod alone;
 mod audits;
 mod blame;
@@ -19,7 +20,6 @@ mod recalls;
 mod receipts;
 mod recovery;
 mod rig;
-mod rolls;
 mod second_liars;
 mod second_receipts;
 mod service;

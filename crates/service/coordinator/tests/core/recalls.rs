@@ -6,7 +6,7 @@ use shardproof_coordinator::{
     ledger::Ledger,
     proving::{Task, Work},
     records::Lookup,
-    setback::{KeyName, Setback},
+    task_error::{KeyName, TaskError},
     time::{MILLISECOND, SECOND},
 };
 use shardproof_digest::Digest;
@@ -65,7 +65,7 @@ async fn one_audit_has_every_key_recalled_that_it_missed() {
     service.holds = |task| matches!(task.work, Work::AwaitKey(_));
     service.cancel().await;
     for shard in &service.cut.shards {
-        assert!(service.shop.key(Digest::of(shard)).await.is_ok());
+        assert!(service.resources.key(Digest::of(shard)).await.is_ok());
     }
 }
 
@@ -126,7 +126,7 @@ impl Service {
         for _ in 0..10 * seconds {
             self.run(100 * MILLISECOND, truth).await;
             for task in std::mem::take(&mut self.tasks) {
-                let error = Setback::Unreadable(key, "it is the test's".into());
+                let error = TaskError::Unreadable(key, "it is the test's".into());
                 self.core.proving(|it| it.finished(task, Err(error)));
             }
         }
@@ -149,7 +149,7 @@ async fn a_key_that_only_gives_errors_fails_no_job_and_is_recalled() {
     service.fail_to_read(Some(key), 30).await;
     service.join(2);
     service.fail_to_read(Some(key), 1).await;
-    assert!(service.shop.key(key.digest).await.is_ok());
+    assert!(service.resources.key(key.digest).await.is_ok());
     service.holds = |_| false;
     service.run(10 * SECOND, truth).await;
     assert!(service.is_proved() && service.faulty() == 1);

@@ -2,13 +2,13 @@
 
 use shardproof_coordinator::records::ReceiptRecord;
 use shardproof_coordinator::{
-    Workshop,
+    Resources,
     core::{Action, Core},
     panics::contain,
     proving::{Task, Work},
-    records::{FeedHead, Lookup, Shelved, Stored, encode, key},
-    setback::Setback,
+    records::{BatchContents, FeedHead, Lookup, Stored, encode, key},
     storing::StoredValue,
+    task_error::TaskError,
     time::SECOND,
 };
 use shardproof_digest::Digest;
@@ -24,8 +24,8 @@ use crate::{
     trial::address,
 };
 
-fn shop() -> Workshop {
-    Workshop::new(Blobs::in_memory(), Blobs::in_memory(), Identity::from_seed([1; 32]))
+fn resources() -> Resources {
+    Resources::new(Blobs::in_memory(), Blobs::in_memory(), Identity::from_seed([1; 32]))
 }
 
 /// The tasks that have begun to draft or sign receipts, which must be so many.
@@ -38,7 +38,7 @@ fn drawing<const N: usize>(core: &mut Core) -> [Task; N] {
 }
 
 async fn run(core: &mut Core, task: Task) {
-    let outcome = shop().perform(&task).await.unwrap();
+    let outcome = resources().perform(&task).await.unwrap();
     core.proving(|p| p.finished(task, Ok(outcome)));
 }
 
@@ -49,12 +49,12 @@ async fn finish(core: &mut Core, draft: Task) {
     run(core, sign).await;
 }
 
-fn unavailable() -> Setback {
+fn unavailable() -> TaskError {
     Error::Unavailable("a test".into()).into()
 }
 
 async fn batches(core: &mut Core) -> Vec<u64> {
-    feed(core, &shop().blobs).await.iter().map(|receipt| receipt.batch).collect()
+    feed(core, &resources().blobs).await.iter().map(|receipt| receipt.batch).collect()
 }
 
 /// The feed, which must be a chain.
@@ -162,7 +162,7 @@ async fn a_receipt_that_panics_holds_up_no_other_and_is_tried_again_by_each_lead
     let (mut store, cut) = cancelled_jobs(2);
     let mut core = store.elect(0, &cut).unwrap();
     let [task, other] = drawing(&mut core);
-    core.proving(|p| p.finished(task, Err(Setback::Bug("a test".into()))));
+    core.proving(|p| p.finished(task, Err(TaskError::Bug("a test".into()))));
     finish(&mut core, other).await;
     store.follow(&mut core);
     assert!(core.at(59 * SECOND).actions().is_empty());
@@ -184,9 +184,9 @@ fn records_whose_archiving_panics_are_not_tried_again_and_hold_up_no_others() {
     let (mut core, mut tried) = (store.elect(0, &cut).unwrap(), Vec::new());
     for second in 0..9 {
         for action in core.at(second * SECOND).actions() {
-            let Action::Archive(shelf) = action else { continue };
-            tried.push(matches!(shelf.shelved, Shelved::Receipts { .. }));
-            core.archived(shelf.shelved, Err(panic()));
+            let Action::Archive(archive_batch) = action else { continue };
+            tried.push(matches!(archive_batch.contents, BatchContents::Receipts { .. }));
+            core.archived(archive_batch.contents, Err(panic()));
         }
     }
     assert_eq!(tried, [false, true]);
@@ -205,9 +205,9 @@ fn tenants_and_receipts_take_turns_at_an_archive_that_is_behind() {
     let (mut core, mut turns) = (store.elect(0, &cut).unwrap(), Vec::new());
     for second in 0..6 {
         for action in core.at(second * SECOND).actions() {
-            let Action::Archive(shelf) = action else { continue };
-            turns.push(shelf.records[0].0.rsplit('/').nth(1).unwrap().to_owned());
-            core.archived(shelf.shelved, Err(anyhow::anyhow!("no answer")));
+            let Action::Archive(archive_batch) = action else { continue };
+            turns.push(archive_batch.records[0].0.rsplit('/').nth(1).unwrap().to_owned());
+            core.archived(archive_batch.contents, Err(anyhow::anyhow!("no answer")));
         }
     }
     assert_eq!(turns, ["north", "south", "receipt"].repeat(2));
@@ -230,8 +230,8 @@ fn receipts_and_a_busy_tenant_are_archived_promptly_among_many_tenants() {
     let mut core = store.elect(0, &cut).unwrap();
     for tick in 0..40 {
         for action in core.at(tick * SECOND / 10).actions() {
-            let Action::Archive(shelf) = action else { continue };
-            core.archived(shelf.shelved, Ok(()));
+            let Action::Archive(archive_batch) = action else { continue };
+            core.archived(archive_batch.contents, Ok(()));
         }
         store.follow(&mut core);
     }
@@ -250,14 +250,17 @@ fn old_receipts_leave_the_metadata_store_once_archiving_succeeds() {
     store.0.insert(key::receipt_count(), encode(&FeedHead { count, last: None }));
     let mut core = store.elect(0, &cut).unwrap();
     for (second, outcome) in [(0, Err(anyhow::anyhow!("no answer"))), (1, Ok(()))] {
-        let shelf =
+        let archive_batch =
             core.at(second * SECOND).actions().into_iter().find_map(|action| match action {
-                Action::Archive(shelf) => Some(shelf),
+                Action::Archive(archive_batch) => Some(archive_batch),
                 _ => None,
             });
-        let shelf = shelf.expect("it is tried until it succeeds");
-        assert_eq!((&shelf.shelved, shelf.records.len()), (&Shelved::Receipts { end: 8 }, 5));
-        core.archived(shelf.shelved, outcome);
+        let archive_batch = archive_batch.expect("it is tried until it succeeds");
+        assert_eq!(
+            (&archive_batch.contents, archive_batch.records.len()),
+            (&BatchContents::Receipts { end: 8 }, 5)
+        );
+        core.archived(archive_batch.contents, outcome);
     }
     store.follow(&mut core);
     assert!((0..count).filter(|&number| store.0.contains_key(&key::receipt(number))).eq(8..count));
@@ -286,7 +289,7 @@ async fn a_straggler_is_late_and_unresponsive_and_its_stand_in_is_credited() {
     let unready = Vec::from_iter(unready.map(|it| (it.address, it.state)));
     assert_eq!(unready, [(address(0), WorkerState::Unresponsive)]);
 
-    let [receipt] = feed(&mut service.core, &service.shop.blobs).await.try_into().unwrap();
+    let [receipt] = feed(&mut service.core, &service.resources.blobs).await.try_into().unwrap();
     let (mut late, mut hedged) = (Vec::new(), Vec::new());
     for paid in receipt.workers {
         for line in paid.lines {

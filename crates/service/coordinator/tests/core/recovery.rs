@@ -2,10 +2,12 @@
 
 use shardproof_accountable::Head;
 use shardproof_coordinator::{
-    Policy, Workshop,
+    Policy, Resources,
     core::{Action, Core},
     keys,
-    records::{Cut, EntryRecord, FeedHead, Lookup, Shelf, Stored, VERDICTS_A_PAGE, encode, key},
+    records::{
+        ArchiveBatch, Cut, EntryRecord, FeedHead, Lookup, Stored, VERDICTS_A_PAGE, encode, key,
+    },
     recover,
     time::{MILLISECOND, SECOND, Time},
 };
@@ -119,7 +121,7 @@ fn a_receipt_that_is_mended_after_it_was_archived_replaces_that_copy_and_renumbe
 #[tokio::test]
 async fn a_damaged_key_is_not_used_even_if_it_decodes() {
     let ((_, cut), blobs) = (core_with_a_circuit(), Blobs::in_memory());
-    let shop = Workshop::new(blobs.clone(), blobs.clone(), Identity::from_seed([1; 32]));
+    let resources = Resources::new(blobs.clone(), blobs.clone(), Identity::from_seed([1; 32]));
     let (stored, mut other) = (Digest::of(&cut.key.to_bytes()), CutKey::clone(&cut.key));
     other.chunks[0].shard.0[0] ^= 1;
     for (bytes, is_used) in [(cut.key.to_bytes(), true), (other.to_bytes(), false)] {
@@ -128,7 +130,7 @@ async fn a_damaged_key_is_not_used_even_if_it_decodes() {
             key::circuit("tenant", CIRCUIT),
             encode(&Cut { key: stored, scheme: cut.key.scheme(), log_chunk: cut.key.log_chunk }),
         )];
-        let mut core = recover(records, &shop, Policy::default(), [0; 32], 0).await.unwrap();
+        let mut core = recover(records, &resources, Policy::default(), [0; 32], 0).await.unwrap();
         assert_eq!(core.ledger(|l| l.circuit("tenant", CIRCUIT)).is_ok(), is_used);
     }
 }
@@ -179,7 +181,7 @@ fn a_job_ends_when_leaders_have_spent_its_allowance_whatever_their_clocks() {
 async fn old_verdicts_leave_the_metadata_store_and_keep_their_places_and_their_bans() {
     const COUNT: u64 = 20_000;
     let (blobs, mut store) = (Blobs::in_memory(), Store::default());
-    let shop = Workshop::new(blobs.clone(), blobs.clone(), Identity::from_seed([1; 32]));
+    let resources = Resources::new(blobs.clone(), blobs.clone(), Identity::from_seed([1; 32]));
     for number in 0..COUNT {
         let mut worker = Address([0; 20]);
         worker.0[..8].copy_from_slice(&number.to_le_bytes());
@@ -188,7 +190,7 @@ async fn old_verdicts_leave_the_metadata_store_and_keep_their_places_and_their_b
     }
     let elect = async |store: &Store| {
         let pairs = store.0.clone().into_iter().collect();
-        recover(pairs, &shop, Policy::default(), [0; 32], 0).await.unwrap()
+        recover(pairs, &resources, Policy::default(), [0; 32], 0).await.unwrap()
     };
     let (mut core, first) = (elect(&store).await, store.0.first_key_value().unwrap());
     let (feed, first) =
@@ -200,9 +202,9 @@ async fn old_verdicts_leave_the_metadata_store_and_keep_their_places_and_their_b
                     store.apply(writes);
                     core.committed(number);
                 }
-                Action::Archive(Shelf { shelved, records }) => {
-                    assert!(shop.archive.add(&records[0].0, &records[0].1).await.unwrap());
-                    core.archived(shelved, Ok(()));
+                Action::Archive(ArchiveBatch { contents, records }) => {
+                    assert!(resources.archive.add(&records[0].0, &records[0].1).await.unwrap());
+                    core.archived(contents, Ok(()));
                 }
                 _ => {}
             }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use bytes::Bytes;
 use shardproof_circuit::generate::Kind;
 use shardproof_coordinator::{
-    Policy, Workshop,
+    Policy, Resources,
     core::{Action, Core},
     fleet::SessionId,
     keys,
@@ -41,7 +41,7 @@ pub struct Service {
     pub mark: (Store, u64),
     /// While this is false, none is.
     pub takes_marks: bool,
-    pub shop: Workshop,
+    pub resources: Resources,
     pub now: Time,
     pub sessions: BTreeMap<SessionId, u8>,
     /// Tasks for which this is true wait.
@@ -85,7 +85,7 @@ impl Service {
             applied: 0,
             mark: Default::default(),
             takes_marks: true,
-            shop: Workshop::new(blobs.clone(), blobs, Identity::from_seed([99; 32])),
+            resources: Resources::new(blobs.clone(), blobs, Identity::from_seed([99; 32])),
             now: 0,
             sessions: BTreeMap::new(),
             holds: |_| false,
@@ -142,12 +142,16 @@ impl Service {
         let id = opened.unwrap().unwrap();
         meanwhile(&mut self.core, id);
         for (slice, bytes) in slices.iter().zip(&self.cut.slices) {
-            self.shop.blobs.put(&keys::pack(id, slice.pack), bytes.clone().into()).await.unwrap();
+            self.resources
+                .blobs
+                .put(&keys::pack(id, slice.pack), bytes.clone().into())
+                .await
+                .unwrap();
         }
         let log_chunk = self.cut.key.log_chunk;
         let manifest =
             Manifest { public: format_public(&public), log_chunk, slices: slices.clone() };
-        let manifest = Stored::save(&self.shop.blobs, &keys::upload(id), &manifest).await;
+        let manifest = Stored::save(&self.resources.blobs, &keys::upload(id), &manifest).await;
         let witness = Ok((slices, manifest.unwrap()));
         let upload = FinishedUpload { public, digest: Digest::default(), witness };
         self.core.ledger(|l| l.submit(tenant, id, upload, &prior)).unwrap();
@@ -186,7 +190,7 @@ impl Service {
             if (self.holds)(&task) {
                 self.tasks.push_back(task);
             } else {
-                let done = self.shop.perform(&task).await;
+                let done = self.resources.perform(&task).await;
                 self.core.proving(|proving| proving.finished(task, done));
             }
         }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use shardproof_accountable::Commits;
 use shardproof_circuit::generate::Kind;
 use shardproof_coordinator::{
-    Workshop, keys, payroll,
+    Resources, keys, payroll,
     proving::{Event, Next, Proving, Rules, Task},
     records::{Lookup, Manifest, ReceiptRecord, Stored},
     spec::RunSpec,
@@ -67,7 +67,7 @@ pub fn address(worker: u8) -> Address {
 pub struct Trial {
     cuts: [Fixture; 2],
     spec: RunSpec,
-    shop: Workshop,
+    resources: Resources,
     manifest: Stored,
     store: Store,
     /// The leader dies after this many commits.
@@ -134,7 +134,7 @@ impl Trial {
                 upload: run,
             },
             manifest: Stored::save(&blobs, &keys::upload(run), &manifest).await.unwrap(),
-            shop: Workshop::new(blobs.clone(), blobs, Identity::from_seed([99; 32])),
+            resources: Resources::new(blobs.clone(), blobs, Identity::from_seed([99; 32])),
             cuts,
             store: Store::default(),
             lifetime: usize::MAX,
@@ -162,7 +162,7 @@ impl Trial {
             let is_live = records.proving.journals.values().any(|j| j.record.proved.is_none());
             let mut proving = Proving::recover(0, self.rules.clone(), self.seed, records.proving);
             if let Some((_, Lookup::Here(receipt))) = proving.receipts(0, 1).pop() {
-                let record: ReceiptRecord = receipt.load(&self.shop.blobs).await.unwrap();
+                let record: ReceiptRecord = receipt.load(&self.resources.blobs).await.unwrap();
                 return SignedReceipt::from(record).receipt;
             }
             if is_live {
@@ -220,7 +220,7 @@ impl Trial {
                 if overview.failed_attempts > 0 && std::mem::take(&mut self.is_cancelled_in_blame) {
                     commit(proving.end(run));
                 }
-                let outcome = self.shop.perform(&task).await;
+                let outcome = self.resources.perform(&task).await;
                 proving.finished(task, outcome);
             } else if std::mem::take(&mut self.is_skipped) {
                 proving.review_lost_slices(|_, _| true);

@@ -9,8 +9,8 @@ use shardproof_coordinator::{
     ledger::Prior,
     proving::Work,
     records::{Lookup, Statement, Stored, key},
-    setback::Setback,
     storing::load_proof,
+    task_error::TaskError,
     time::{MILLISECOND, SECOND},
 };
 use shardproof_digest::Digest;
@@ -233,7 +233,7 @@ async fn a_task_that_cannot_reach_the_store_is_tried_again_a_moment_later() {
     service.holds = |task| matches!(task.work, Work::Compute(_));
     service.run(SECOND, truth).await;
     let task = service.tasks.pop_front().unwrap();
-    service.core.proving(|it| it.finished(task, Err(Setback::Passing("a test".into()))));
+    service.core.proving(|it| it.finished(task, Err(TaskError::Transient("a test".into()))));
     service.run(200 * MILLISECOND, truth).await;
     assert!(service.tasks.is_empty());
     service.run(200 * MILLISECOND, truth).await;
@@ -253,7 +253,7 @@ async fn trials_that_no_run_waits_for_go_one_at_a_time_and_fail_no_job() {
         let later = service.tasks.iter().filter(|task| (service.holds)(task)).count();
         let at = service.tasks.iter().position(service.holds).filter(|_| later == 1).unwrap();
         let task = service.tasks.remove(at).unwrap();
-        service.core.proving(|it| it.finished(task, Err(Setback::Lost("a slice".into()))));
+        service.core.proving(|it| it.finished(task, Err(TaskError::Lost("a slice".into()))));
     }
     service.run(5 * SECOND, truth).await;
     assert!(service.is_proved());
@@ -269,7 +269,7 @@ async fn one_of_those_that_waits_for_the_store_lets_the_next_go_first() {
     }
     let at = service.tasks.iter().position(service.holds).unwrap();
     let task = service.tasks.remove(at).unwrap();
-    service.core.proving(|it| it.finished(task, Err(Setback::Passing("a test".into()))));
+    service.core.proving(|it| it.finished(task, Err(TaskError::Transient("a test".into()))));
     // Before the first is due again, and after.
     for time in [20 * MILLISECOND, SECOND] {
         service.run(time, truth).await;
@@ -304,7 +304,7 @@ async fn a_trial_that_becomes_needless_while_it_waits_for_the_store_holds_up_no_
         |task| matches!(&task.work, Work::Compute(it) if it.computation.is_only_for_evidence());
     service.run(3 * SECOND, truth).await;
     let trial = service.tasks.pop_front().filter(|_| service.is_proved()).unwrap();
-    service.core.proving(|it| it.finished(trial, Err(Setback::Passing("a test".into()))));
+    service.core.proving(|it| it.finished(trial, Err(TaskError::Transient("a test".into()))));
     service.holds = |_| false;
     service.run(2 * SECOND, truth).await;
     assert_eq!((service.faulty(), service.core.proving(|it| it.feed_head().count)), (2, 1));
@@ -317,7 +317,7 @@ async fn evidence_that_waits_for_the_store_is_filed_though_the_next_trial_finds_
         |task| matches!(&task.work, Work::File(lies, _) if lies[0].0.worker() == address(11));
     service.run(3 * SECOND, truth).await;
     let filing = service.tasks.pop_front().expect("the second liar is found");
-    service.core.proving(|it| it.finished(filing, Err(Setback::Passing("a test".into()))));
+    service.core.proving(|it| it.finished(filing, Err(TaskError::Transient("a test".into()))));
     service.holds = |_| false;
     service.run(2 * SECOND, truth).await;
     assert_eq!((service.faulty(), service.core.proving(|it| it.feed_head().count)), (2, 1));
@@ -353,7 +353,7 @@ async fn an_earlier_proof_serves_its_own_statement_and_only_a_search_that_saw_it
     };
     let (key, public) = (service.cut.key.clone(), service.cut.public.clone());
     let statement = Statement::new(CIRCUIT, 1, &public);
-    let proof = Some(load_proof(&service.shop, &key, statement, &stored).await.unwrap());
+    let proof = Some(load_proof(&service.resources, &key, statement, &stored).await.unwrap());
     let mut needs_a_witness = |batch, public: Vec<_>, prior: &Prior| {
         let statement = Statement::new(CIRCUIT, 1, &public);
         let opened =
@@ -385,7 +385,7 @@ async fn a_run_that_is_skipped_in_blame_records_no_more_and_keeps_its_witness_fo
     assert_eq!((entries(&service), service.faulty()), (before, 7));
 
     let audit = service.tasks.pop_front().unwrap();
-    service.core.proving(|it| it.finished(audit, Err(Setback::Passing("a test".into()))));
+    service.core.proving(|it| it.finished(audit, Err(TaskError::Transient("a test".into()))));
     service.run(SECOND, truth).await;
     assert_eq!((service.tasks.len(), service.core.keep().uploads.len()), (1, 1));
 }
@@ -406,7 +406,7 @@ async fn a_liar_whose_stored_replies_are_lost_is_convicted_by_the_next_leader() 
     let journals = service.store.records().unwrap().proving.journals;
     let last = journals.into_values().next().unwrap().entries.pop().flatten().unwrap();
     let Stored::Blob { key, .. } = last.body else { panic!("the table is in its record") };
-    service.shop.blobs.put(&key, "damaged".into()).await.unwrap();
+    service.resources.blobs.put(&key, "damaged".into()).await.unwrap();
 
     service.core = service.store.elect(service.now, &service.cut).unwrap();
     (service.tasks, service.asked, service.sessions) = ([].into(), Vec::new(), [].into());
@@ -442,8 +442,8 @@ async fn so_is_one_in_a_run_of_many_chunks_that_has_lost_every_blob_of_its_journ
         service.store.0.retain(|key, _| !is_cut_short || Some(key) != last.as_ref());
         elect(&mut service);
     }
-    for blob in service.shop.blobs.list(keys::JOURNALS).await.unwrap() {
-        service.shop.blobs.put(&blob, "damaged".into()).await.unwrap();
+    for blob in service.resources.blobs.list(keys::JOURNALS).await.unwrap() {
+        service.resources.blobs.put(&blob, "damaged".into()).await.unwrap();
     }
     while service.asked.iter().all(|(_, step, _)| *step == "wires") {
         service.run(10 * MILLISECOND, truth).await;
@@ -471,7 +471,7 @@ async fn flooded_with_junk() -> Service {
 async fn with_damaged_shards() -> Service {
     let mut service = Service::start(4).await;
     for shard in &service.cut.shards {
-        service.shop.blobs.put(&keys::key(Digest::of(shard)), "damaged".into()).await.unwrap();
+        service.resources.blobs.put(&keys::key(Digest::of(shard)), "damaged".into()).await.unwrap();
     }
     let lies = |worker, it: &Request| vec![(it.place.chunk + u32::from(worker == 0)) % CHUNKS];
     service.run(2 * SECOND, lies).await;
@@ -490,7 +490,12 @@ async fn a_liar_whose_chunk_has_a_damaged_key_is_convicted_once_that_is_mended()
         service.run(10 * SECOND, truth).await;
         assert_eq!(service.core.proving(|it| it.feed_head().count), 0);
         for shard in service.cut.shards.clone() {
-            service.shop.blobs.put(&keys::key(Digest::of(&shard)), shard.into()).await.unwrap();
+            service
+                .resources
+                .blobs
+                .put(&keys::key(Digest::of(&shard)), shard.into())
+                .await
+                .unwrap();
         }
         service.run(60 * SECOND, truth).await;
         assert_eq!((service.faulty(), service.core.proving(|it| it.feed_head().count)), (1, 1));
@@ -502,7 +507,7 @@ async fn or_once_either_copy_of_its_cut_key_is_sound() {
     for has_copy in [true, false] {
         let mut service = with_damaged_shards().await;
         let (key, blobs) =
-            (bytes::Bytes::from(service.cut.key.to_bytes()), service.shop.blobs.clone());
+            (bytes::Bytes::from(service.cut.key.to_bytes()), service.resources.blobs.clone());
         let digest = Digest::of(&key);
         blobs.put(&keys::key(digest), "damaged".into()).await.unwrap();
         if has_copy {

@@ -154,7 +154,7 @@ type Event = Box<dyn FnOnce(&mut World) -> Result<()> + Send>;
 struct World {
     now: Time,
     rng: ChaCha8Rng,
-    agenda: BTreeMap<(Time, u64), Event>,
+    timer_queue: BTreeMap<(Time, u64), Event>,
     scheduled: u64,
     statements: Arc<[Fixture]>,
     setup: PathBuf,
@@ -277,7 +277,7 @@ impl World {
         let policy = Policy { limits, tuning, rules, ..Policy::default() };
         Ok(Self {
             now: 0,
-            agenda: BTreeMap::new(),
+            timer_queue: BTreeMap::new(),
             scheduled: 0,
             setup: stage.setup(),
             disk: TempDir::new_in(&stage.folder)?,
@@ -338,7 +338,7 @@ impl World {
         while !is_done(self) {
             self.run_coordinators();
             ensure!(!PANICKED.get(), "a coordinator panicked");
-            let ((at, number), event) = self.agenda.pop_first().expect("heartbeats never end");
+            let ((at, number), event) = self.timer_queue.pop_first().expect("heartbeats never end");
             self.now = at;
             self.tally.events += 1;
             self.tally.trace = (self.tally.trace.rotate_left(7) ^ at).wrapping_mul(2 * number + 1);
@@ -348,12 +348,12 @@ impl World {
     }
 
     fn next_event(&self) -> Time {
-        self.agenda.first_key_value().expect("heartbeats never end").0.0
+        self.timer_queue.first_key_value().expect("heartbeats never end").0.0
     }
 
     fn at(&mut self, time: Time, event: impl FnOnce(&mut Self) -> Result<()> + Send + 'static) {
         self.scheduled += 1;
-        self.agenda.insert((time.max(self.now), self.scheduled), Box::new(event));
+        self.timer_queue.insert((time.max(self.now), self.scheduled), Box::new(event));
     }
 
     fn after(&mut self, delay: Time, event: impl FnOnce(&mut Self) -> Result<()> + Send + 'static) {

@@ -15,7 +15,7 @@ use rand_chacha::ChaCha8Rng;
 use shardproof_api::intake::{Intake, IntakeConfig};
 use shardproof_coordinator::cells::{Cells, Site};
 use shardproof_coordinator::host::{Host, Work};
-use shardproof_coordinator::{Node, Workshop};
+use shardproof_coordinator::{Node, Resources};
 use shardproof_protocol::Identity;
 use shardproof_store::{Blobs, Error, MAX_WRITES, Metadata};
 use tokio::runtime::{Builder, Runtime};
@@ -148,12 +148,12 @@ impl Process {
         let (sender, outbox) = mpsc::unbounded_channel();
         let port = Port { seat, cell: 0, outbox: sender };
         let blobs = blobs::connect(port.clone());
-        let mut shop = Workshop::new(blobs.clone(), blobs, Identity::from_seed([7; 32]));
+        let mut resources = Resources::new(blobs.clone(), blobs, Identity::from_seed([7; 32]));
         let rng = ChaCha8Rng::from_rng(&mut world.rng).into();
-        shop.host = Arc::new(Machine { port: port.clone(), rng });
+        resources.host = Arc::new(Machine { port: port.clone(), rng });
         let lost = world.cells.iter().position(|cell| cell.is_restoring);
-        let restore = lost.map(|cell| disaster::restore(port.to(cell), shop.host.clone()));
-        let node = Node::new(metadata::connect(port.clone()), shop);
+        let restore = lost.map(|cell| disaster::restore(port.to(cell), resources.host.clone()));
+        let node = Node::new(metadata::connect(port.clone()), resources);
         let config = IntakeConfig {
             srs: vec![world.setup.clone()],
             allow_insecure_setup: true,

@@ -8,12 +8,12 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use object_store::memory::InMemory;
-use shardproof_accountable::{Head, Pin};
+use shardproof_accountable::{Head, ShortDigest};
 use shardproof_coordinator::records::{
     DoubtRecord, EntryRecord, FeedHead, JobRecord, Marking, RunRecord, decode, key,
 };
 use shardproof_coordinator::sources;
-use shardproof_coordinator::{Workshop, evidence, keys};
+use shardproof_coordinator::{Resources, evidence, keys};
 use shardproof_digest::Digest;
 use shardproof_protocol::api::Pack;
 use shardproof_protocol::{Address, Id, Identity, Request};
@@ -38,7 +38,7 @@ pub struct Journal {
     /// For each barrier, the different challenges that it was asked with.
     asked: BTreeMap<usize, BTreeSet<Digest>>,
     /// The answers that the latest attempt has recorded, by barrier.
-    answers: Vec<Vec<Pin>>,
+    answers: Vec<Vec<ShortDigest>>,
 }
 
 impl Journal {
@@ -231,8 +231,8 @@ impl World {
         let then =
             self.cells[cell].written.verdicts.get(verdict).context("a verdict is not durable")?;
         let blobs = Blobs::simulated(then.clone());
-        let shop = Workshop::new(blobs.clone(), blobs, Identity::from_seed([1; 32]));
-        Ok(at_once(evidence::assemble(&shop, digest))?.to_vec())
+        let resources = Resources::new(blobs.clone(), blobs, Identity::from_seed([1; 32]));
+        Ok(at_once(evidence::assemble(&resources, digest))?.to_vec())
     }
 
     pub(super) fn is_damaged(&self, cell: usize, upload: Id) -> bool {

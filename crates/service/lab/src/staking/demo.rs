@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
-use shardproof_market::{Counter, Standing, U256, Vote, calls, ether, parse_units};
+use shardproof_market::{MarketClient, Standing, U256, Vote, calls, ether, parse_units};
 use shardproof_protocol::{Address, Evidence, Identity};
 use shardproof_system::KeyFile;
 use shardproof_worker::IDENTITY_FILE;
@@ -98,7 +98,7 @@ impl Demo {
             async || Ok(fs::read_to_string(upright.log())?.contains("signed the true answer"));
         until("the fifth judge has replayed the bundle", acquits).await?;
 
-        let market = Counter::new(&stage.market_url.parse()?)?;
+        let market = MarketClient::new(&stage.market_url.parse()?)?;
         for (_, key) in colluders {
             market.vote(&Vote::cast(key, charge, &stage.contract.terms().await?)).await?;
         }

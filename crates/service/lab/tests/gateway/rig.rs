@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use shardproof_circuit::generate::Kind;
-use shardproof_coordinator::gateway::{Gateway, GatewayConfig, Reports, Term};
+use shardproof_coordinator::gateway::{Gateway, GatewayConfig, LeaderHandle, Reports};
 use shardproof_coordinator::ledger::Revoked;
 use shardproof_lab::cluster::credentials::{CA, CERTIFICATE, CERTIFICATE_KEY, Credentials};
 use shardproof_lab::scratch::Scratch;
@@ -47,7 +47,7 @@ pub struct Site {
 
 pub struct Coordinator {
     pub url: String,
-    terms: watch::Sender<Option<(u64, Arc<dyn Term>)>>,
+    terms: watch::Sender<Option<(u64, Arc<dyn LeaderHandle>)>>,
 }
 
 /// The coordinator's end of a session.
@@ -187,7 +187,7 @@ struct Puppet {
 struct Inbox(mpsc::UnboundedSender<Report>);
 
 #[async_trait]
-impl Term for Puppet {
+impl LeaderHandle for Puppet {
     async fn join(
         &self,
         worker: Address,

@@ -4,16 +4,16 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use shardproof_store::{MARKS, SeenMarks};
+use shardproof_store::{HighWaterMark, MARKS};
 use tempfile::TempDir;
 use tokio::time::sleep;
 
 use crate::bucket::Fate;
 use crate::rig::{Site, TENANT};
 
-fn watch(site: &Site) -> SeenMarks {
+fn watch(site: &Site) -> HighWaterMark {
     let (dir, blobs) = (TempDir::new().unwrap(), site.bucket.blobs());
-    let seen = SeenMarks::load(&dir.path().join("seen"), "bucket");
+    let seen = HighWaterMark::load(&dir.path().join("seen"), "bucket");
     let watching = seen.clone();
     tokio::spawn(async move { watching.keep_up(&blobs, dir.path().join("seen")).await });
     seen

@@ -3,21 +3,21 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use shardproof_store::{Error, MARKS, Sealed, Term, Write};
+use shardproof_store::{DurableLog, Error, MARKS, Term, Write};
 use tokio::time::{Instant, sleep};
 
 use crate::bucket::Fate;
 use crate::rig::Site;
 
 /// One that marks on request.
-pub async fn marking_term(site: &Site) -> Arc<Sealed> {
+pub async fn marking_term(site: &Site) -> Arc<DurableLog> {
     let term = site.open().await;
     let marking = term.clone();
     tokio::spawn(async move { marking.keep_marking().await });
     term
 }
 
-pub async fn commit_and_await(term: &Sealed, key: &str, value: Vec<u8>) -> Result<(), Error> {
+pub async fn commit_and_await(term: &DurableLog, key: &str, value: Vec<u8>) -> Result<(), Error> {
     term.commit_for_mark(vec![Write::Put(key.into(), value)]).await?;
     term.await_mark().await
 }

@@ -7,12 +7,12 @@ use bytes::Bytes;
 use shardproof_circuit::generate::Kind;
 use shardproof_coordinator::keys::{self, SliceRef};
 use shardproof_coordinator::records::Statement;
-use shardproof_coordinator::{Leader, Node, Opened, Policy, Witness, Workshop, opening};
+use shardproof_coordinator::{Leader, Node, Opened, Policy, Resources, Witness, opening};
 use shardproof_digest::Digest;
 use shardproof_protocol::api::{ErrorCode, JobState};
 use shardproof_protocol::{Address, Hello, Identity, Order, Reply, Report, Request};
 use shardproof_prover::fixture::Fixture;
-use shardproof_store::{MAX_WRITES, Metadata, Sealed, StoreConfig, Term, Write};
+use shardproof_store::{DurableLog, MAX_WRITES, Metadata, StoreConfig, Term, Write};
 use tempfile::TempDir;
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
@@ -80,7 +80,7 @@ impl Site {
     }
 
     /// A term with no coordinator.
-    pub async fn open(&self) -> Arc<Sealed> {
+    pub async fn open(&self) -> Arc<DurableLog> {
         let (term, blobs) = (self.metadata.lead("").await.unwrap(), self.bucket.blobs());
         opening::open(term, blobs, rand::random(), <_>::default()).await.unwrap().0
     }
@@ -97,8 +97,8 @@ impl Site {
     /// Runs a coordinator until `test` is over.
     pub async fn lead(&self, test: impl AsyncFnOnce(Leader)) {
         let blobs = self.bucket.blobs();
-        let shop = Workshop::new(blobs.clone(), blobs, Identity::from_seed([99; 32]));
-        let node = Node::new(self.metadata.clone(), shop);
+        let resources = Resources::new(blobs.clone(), blobs, Identity::from_seed([99; 32]));
+        let node = Node::new(self.metadata.clone(), resources);
         let term = async {
             eventually(async || node.leader().is_ok()).await;
             test(node.leader().unwrap()).await;

@@ -622,12 +622,12 @@ async fn a_node_that_is_our_only_endpoint_never_says_by_itself_that_a_blob_is_ab
     config.open().await.unwrap().1.put("blob", contents("blob", 10)).await.unwrap();
     stores.garage.iter().for_each(Member::kill);
     stores.garage[0].resume(None).unwrap();
-    let own_disk = stores.config_through(0).open().await.unwrap().1.hasty();
+    let own_disk = stores.config_through(0).open().await.unwrap().1.allow_missing();
     let is_absent = |read: Result<_, Error>| read.is_err_and(|error| error.is_loss());
     eventually("it serves", async || is_absent(raw(&own_disk, "blob").await)).await;
 
     config.s3.truncate(1);
-    let only = config.open().await.unwrap().1.hasty();
+    let only = config.open().await.unwrap().1.allow_missing();
     assert!(!is_absent(raw(&only, "blob").await));
     stores.garage[1].resume(None).unwrap();
     eventually("a peer helps", async || raw(&only, "blob").await.is_ok()).await;

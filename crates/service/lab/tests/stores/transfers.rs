@@ -203,7 +203,7 @@ async fn readers_of_a_failing_store_wait_and_share_one_check_of_it() {
         seen.fetch_add(request.contains("/other").into(), Relaxed);
         request.starts_with("GET /shardproof/").then_some(Meddling::Answer(500))
     });
-    let blobs = site.blobs.impatient();
+    let blobs = site.blobs.fail_fast();
     join_all((0..50).map(|_| blobs.get("blob", hash(&bytes))))
         .await
         .into_iter()
@@ -230,7 +230,7 @@ async fn a_bad_block_is_damage_and_writing_the_blob_again_mends_it() {
     let case = async |(key, length, bad): (&str, usize, usize)| {
         let (bytes, blobs) = (site.put(key, length).await, site.through_both().await);
         site.spoil_block(&bytes[bad..]);
-        for blobs in [blobs.clone(), blobs.impatient()] {
+        for blobs in [blobs.clone(), blobs.fail_fast()] {
             assert_eq!(blobs.get(key, hash(&bytes)).await.err(), Some(Error::Damaged(key.into())));
         }
         blobs.ensure(key, bytes.clone()).await.unwrap();
@@ -264,7 +264,7 @@ async fn one_bad_block_takes_one_copy_even_of_two_that_an_earlier_version_wrote(
     site.blobs.ensure(&copy, bytes.clone()).await.unwrap();
     site.spoil_block(&bytes[100..]);
     assert!(site.blobs.get_either("blob", hash(&bytes)).await.unwrap() == bytes);
-    assert!(site.blobs.impatient().get("blob", hash(&bytes)).await.unwrap() == bytes);
+    assert!(site.blobs.fail_fast().get("blob", hash(&bytes)).await.unwrap() == bytes);
 }
 
 fn mostly_failing_and_sometimes_busy() -> Meddling {
@@ -327,7 +327,7 @@ async fn a_blob_is_unreadable_only_if_its_errors_last_and_only_while_they_do() {
 
 /// Reads as a job's task does, until the blob is said to need mending.
 async fn finding(blobs: &Blobs, bytes: &[u8]) -> Error {
-    let (blobs, began) = (blobs.impatient(), Instant::now());
+    let (blobs, began) = (blobs.fail_fast(), Instant::now());
     loop {
         match blobs.get("blob", hash(bytes)).await.map(drop).unwrap_err() {
             finding if finding.needs_mending() => return finding,
@@ -422,7 +422,7 @@ async fn wrong_bytes_that_pass_are_no_damage() {
         let is_wrong = request.contains("/blob") && reads.fetch_add(1, Relaxed) % 3 < 2;
         is_wrong.then(|| Meddling::Say(wrong.into()))
     });
-    for blobs in [site.blobs.clone(), site.blobs.hasty().impatient()] {
+    for blobs in [site.blobs.clone(), site.blobs.allow_missing().fail_fast()] {
         assert_eq!(blobs.get("blob", hash(&bytes)).await.as_ref(), Ok(&bytes));
     }
 }

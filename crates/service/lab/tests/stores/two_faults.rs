@@ -6,7 +6,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
 
 use shardproof_lab::stores::{Member, Stores};
-use shardproof_store::{Error, Sealed, Term, Worth};
+use shardproof_store::{DurableLog, Error, Term, Worth};
 
 use crate::{cluster, contents, etcdctl, eventually, put, raw, record, records};
 
@@ -79,7 +79,7 @@ async fn a_node_that_is_catching_up_makes_no_majority_for_our_only_endpoint() {
     eventually("the two are linked", async || own_disk.put("other", "".into()).await.is_ok()).await;
     let mut config = stores.config();
     config.s3.truncate(1);
-    let only = config.open().await.unwrap().1.hasty();
+    let only = config.open().await.unwrap().1.allow_missing();
     let (read, listed) = tokio::join!(raw(&only, "blob"), only.list(""));
     for answer in [read.map(drop), listed.map(drop)] {
         assert!(matches!(answer, Err(Error::Unavailable(_))), "{answer:?}");
@@ -121,8 +121,14 @@ async fn the_bucket_shows_a_write_that_one_holder_has_lost_with_its_memory_while
     let (_dir, stores) = cluster().await;
     let (metadata, blobs) = stores.config().open().await.unwrap();
     let seal = async |term| {
-        Sealed::open(term, blobs.clone(), |_| Worth::Irreplaceable, rand::random(), <_>::default())
-            .await
+        DurableLog::open(
+            term,
+            blobs.clone(),
+            |_| Worth::Irreplaceable,
+            rand::random(),
+            <_>::default(),
+        )
+        .await
     };
     seal(metadata.lead("first").await.unwrap()).await.unwrap().0.resign().await;
     crate::operations::commit_behind_the_third_and_roll_the_second_back(&stores, async |term| {

@@ -17,14 +17,14 @@ const PAGES_AT_ONCE: usize = 64;
 const ARCHIVED_TOGETHER: u64 = 512;
 
 /// The workers whose stakes can be slashed.
-pub(super) type Held = Arc<BTreeSet<Address>>;
+pub(super) type Stakers = Arc<BTreeSet<Address>>;
 
 #[derive(Default)]
 pub(super) struct Cases {
     /// The last verdict that was read.
     last: Option<VerdictSummary>,
     /// Up to there, no verdict on one of these was passed over.
-    held: Held,
+    held: Stakers,
     /// Whether that was the feed's end.
     is_at_end: bool,
     /// In how many rounds in a row nothing could be read, here or further on.
@@ -36,7 +36,7 @@ impl Cases {
     /// Reads on. `page` gives some verdicts from a number on, or none at the feed's end.
     pub(super) async fn read(
         &mut self,
-        held: Held,
+        held: Stakers,
         page: impl AsyncFn(u64) -> Result<Vec<VerdictSummary>>,
     ) -> Result<()> {
         // A key can be staked after its verdict, or the node may have been behind. The feed is then
@@ -78,7 +78,7 @@ impl Cases {
         {
             if let Ok(later) = page(beyond).await {
                 tracing::warn!("the verdicts from {from} on will be read again: {error:#}");
-                self.held = Held::default();
+                self.held = Stakers::default();
                 return Ok(later);
             }
         }

@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::duty::each;
 use crate::plea::{Holding, PIECE_BYTES, Pass, Plea};
-use crate::{Counter, unix_seconds};
+use crate::{MarketClient, unix_seconds};
 
 /// No larger bundle could be replayed, and a market must not fill the disk.
 const MAX_BUNDLE_BYTES: u64 = 4 << 30;
@@ -23,7 +23,7 @@ const LINGER: Duration = Duration::from_secs(3);
 const PATIENCE: Duration = Duration::from_secs(60);
 
 pub(super) struct Courier<'a> {
-    pub(super) market: &'a Counter,
+    pub(super) market: &'a MarketClient,
     pub(super) key: &'a Identity,
     pub(super) contract: Address,
     pub(super) panel: &'a [Address],
@@ -113,7 +113,7 @@ mod tests {
         exchange.ballots.lock().unwrap().add(Vote::sign(&keys[0], charge(5)));
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let url = format!("http://{}", listener.local_addr().unwrap());
-        let market = &Counter::new(&url.parse().unwrap()).unwrap();
+        let market = &MarketClient::new(&url.parse().unwrap()).unwrap();
         tokio::spawn(axum::serve(listener, exchange.routes()).into_future());
         let [holder, asker, stranger] =
             keys.each_ref().map(|key| Courier { market, key, contract, panel, period: HURRIED });

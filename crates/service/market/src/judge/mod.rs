@@ -1,13 +1,13 @@
 //! `shardproof judge`: it votes for what it has replayed, and objects to every other accusation.
 //!
 //! Objecting protects honest workers from everybody else together, so it needs nothing but the chain.
-//! Whatever comes from the service is read and replayed by [children](Clerk), which may hang or die.
+//! Whatever comes from the service is read and replayed by [children](ReplayProcess), which may hang or die.
 
 mod adjourned;
 mod cases;
-mod clerk;
 mod courier;
-mod docket;
+mod replay_process;
+mod vote_store;
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
@@ -26,14 +26,14 @@ use tokio::sync::{Semaphore, watch};
 use tokio::time::{error::Elapsed, timeout};
 
 use adjourned::Adjourned;
-use cases::{Cases, Held};
-pub use clerk::Clerk;
+use cases::{Cases, Stakers};
 use courier::Courier;
-use docket::Docket;
+pub use replay_process::ReplayProcess;
+use vote_store::VoteStore;
 
 use crate::duty::{each, repeat};
 use crate::plea::Holding;
-use crate::{Contract, Counter, Terms, Vote, Wallet, calls, ether, unix_seconds};
+use crate::{Contract, MarketClient, Terms, Vote, Wallet, calls, ether, unix_seconds};
 
 /// More than a block has room to accuse.
 const OBJECTIONS_AT_ONCE: usize = 500;
@@ -54,11 +54,11 @@ pub struct Config {
     /// The most that is offered for a unit of gas, in wei.
     pub max_fee: u128,
     /// Where its votes go, and where it meets the other judges.
-    pub market: Counter,
+    pub market: MarketClient,
     /// For its votes and their bundles.
     pub dir: PathBuf,
     /// Runs its children.
-    pub clerk: Clerk,
+    pub replay_process: ReplayProcess,
     /// How often it looks for news.
     pub period: Duration,
 }
@@ -68,11 +68,11 @@ struct Judge {
     wallet: Wallet,
     /// Its own among a worker's objections.
     bit: u8,
-    docket: Docket,
+    vote_store: VoteStore,
     /// How many cells the service is known to have.
     cells: watch::Sender<u32>,
     /// `None` until the chain has been read.
-    held: watch::Sender<Option<Held>>,
+    held: watch::Sender<Option<Stakers>>,
     /// However many cells there are, their bundles take the memory of one replay.
     bench: Semaphore,
 }
@@ -81,7 +81,7 @@ struct Judge {
 #[crate::boxed(?Send)]
 pub async fn run(config: Config) -> Result<Infallible> {
     let (address, period) = (config.key.address(), config.period);
-    let docket = Docket::open(&config.dir, address)
+    let vote_store = VoteStore::open(&config.dir, address)
         .with_context(|| format!("cannot use {}", config.dir.display()))?;
     let terms = config.contract.await_terms().await;
     let panel = &terms.judges;
@@ -90,7 +90,7 @@ pub async fn run(config: Config) -> Result<Infallible> {
     let signer = Signer::from_key(&hex::encode(config.key.secret()))?;
     let wallet = Wallet::dedicated(signer, config.max_fee);
     let (cells, held, bench) = (watch::Sender::new(1), watch::Sender::new(None), Semaphore::new(1));
-    let judge = Judge { config, wallet, bit: 1 << seat, docket, cells, held, bench };
+    let judge = Judge { config, wallet, bit: 1 << seat, vote_store, cells, held, bench };
     tracing::info!(%address, "judge started");
     let (mut handed, mut probed, mut round) = (Adjourned::new(period), 0, 0..);
     let feeds = select_all((0..MAX_CELLS).map(|cell| Box::pin(judge.follow(cell))));
@@ -99,7 +99,7 @@ pub async fn run(config: Config) -> Result<Infallible> {
         Courier { market, key, contract: Address(contract.address.into()), panel, period };
     let (mut lacked, mut asked) = (BTreeSet::new(), Adjourned::new(period));
     let ask = async || judge.ask_others(&courier, &mut lacked, &mut asked).await;
-    let serve = async || courier.serve(|holding| judge.docket.find(holding)).await;
+    let serve = async || courier.serve(|holding| judge.vote_store.find(holding)).await;
     tokio::select! {
         never = repeat("objecting", period, async || judge.object(round.next().unwrap_or(0)).await) => Ok(never),
         never = repeat("reading the stakes", period, async || judge.read_stakes().await) => Ok(never),
@@ -122,7 +122,7 @@ impl Judge {
         accused.sort_by_key(|(_, state)| state.slashAt);
         let (mut unproved, mut proved) = (Vec::new(), Vec::new());
         for (worker, state) in accused {
-            match (state.objections & self.bit != 0, self.docket.convicts(worker)) {
+            match (state.objections & self.bit != 0, self.vote_store.convicts(worker)) {
                 (false, false) => unproved.push(worker),
                 (true, true) => proved.push(worker),
                 _ => {}
@@ -157,26 +157,27 @@ impl Judge {
 
     /// A duty of its own, so that no service can hold it up.
     async fn hear_handed(&self, adjourned: &mut Adjourned<PathBuf>) -> Result<()> {
-        let replay = async |bundle: &Path| self.config.clerk.replay(bundle).await;
-        self.docket.hear_handed(&self.config.key, adjourned, replay).await
+        let replay = async |bundle: &Path| self.config.replay_process.replay(bundle).await;
+        self.vote_store.hear_handed(&self.config.key, adjourned, replay).await
     }
 
     async fn read_stakes(&self) -> Result<()> {
         let contract = &self.config.contract;
         let mut staked = contract.staked(contract.latest().await?).await?;
         staked.retain(|_, state| state.is_held());
-        self.held.send_replace(Some(Held::new(staked.into_keys().collect())));
+        self.held.send_replace(Some(Stakers::new(staked.into_keys().collect())));
         Ok(())
     }
 
     /// While cell 0 cannot list the others, each round tries the next cell, and `probed` goes
     /// round those beyond it.
     async fn survey(&self, probed: &mut u32) -> Result<()> {
-        let (clerk, known) = (&self.config.clerk, *self.cells.borrow());
-        let listed = timeout(SURVEY, clerk.cells()).await.context("cell 0 is away").flatten();
+        let (replay_process, known) = (&self.config.replay_process, *self.cells.borrow());
+        let listed =
+            timeout(SURVEY, replay_process.cells()).await.context("cell 0 is away").flatten();
         let found = |count: u32| self.cells.send_modify(|known| *known = count.max(*known));
         let probe = async |cell| {
-            if let Ok(Ok(_)) = timeout(SURVEY, clerk.verdicts(cell, 0)).await {
+            if let Ok(Ok(_)) = timeout(SURVEY, replay_process.verdicts(cell, 0)).await {
                 found(cell + 1);
             }
         };
@@ -192,13 +193,14 @@ impl Judge {
 
     /// Each cell is a duty of its own, so that one which is away holds up no other's verdicts.
     async fn follow(&self, cell: u32) -> Infallible {
-        let (Config { clerk, period, .. }, duty) = (&self.config, format!("hearing-{cell}"));
+        let (Config { replay_process, period, .. }, duty) =
+            (&self.config, format!("hearing-{cell}"));
         drop(self.cells.subscribe().wait_for(|&count| cell < count).await);
         let (mut cases, mut adjourned) = (Cases::default(), Adjourned::new(*period));
         let hear = async |&(worker, evidence): &(Address, Digest)| {
             let mut turn = None;
             let fetch = async |bundle: &Path| {
-                clerk.fetch(cell, evidence, bundle).await?;
+                replay_process.fetch(cell, evidence, bundle).await?;
                 turn.replace(self.bench.acquire().await?);
                 Ok(evidence)
             };
@@ -207,8 +209,9 @@ impl Judge {
         };
         let round = async || {
             let Some(held) = self.held.borrow().clone() else { return Ok(()) };
-            let read = cases.read(held, async |from| clerk.verdicts(cell, from).await).await;
-            let unheard = cases.all().filter(|&(_, evidence)| !self.docket.has(evidence));
+            let read =
+                cases.read(held, async |from| replay_process.verdicts(cell, from).await).await;
+            let unheard = cases.all().filter(|&(_, evidence)| !self.vote_store.has(evidence));
             adjourned.hear_due(unheard.collect(), &hear).await;
             read
         };
@@ -227,7 +230,7 @@ impl Judge {
         let silent = RefCell::new(BTreeSet::new());
         let hear = async |&holding: &Holding| {
             let Holding { worker, holder, .. } = holding;
-            if self.docket.find(holding).is_some() {
+            if self.vote_store.find(holding).is_some() {
                 return Ok(());
             }
             let fetch = async |bundle: &Path| {
@@ -252,18 +255,18 @@ impl Judge {
         duty: &str,
         fetch: impl AsyncFnOnce(&Path) -> Result<Digest>,
     ) -> Result<()> {
-        ensure!(self.docket.has_room_for(worker), "it has been convicted often enough");
-        let bundle = self.docket.scratch(duty)?;
+        ensure!(self.vote_store.has_room_for(worker), "it has been convicted often enough");
+        let bundle = self.vote_store.scratch(duty)?;
         let evidence = fetch(&bundle).await?;
-        let charge = self.config.clerk.replay(&bundle).await?;
+        let charge = self.config.replay_process.replay(&bundle).await?;
         ensure!(charge.worker == worker, "the bundle is about {}", charge.worker);
-        self.docket.file(evidence, Vote::sign(&self.config.key, charge), &bundle)?;
+        self.vote_store.file(evidence, Vote::sign(&self.config.key, charge), &bundle)?;
         tracing::info!(%worker, %evidence, "voted: the bundle convicts");
         Ok(())
     }
 
     async fn send_votes(&self, terms: &Terms) -> Result<()> {
-        let (Config { contract, market, key, .. }, votes) = (&self.config, self.docket.votes());
+        let (Config { contract, market, key, .. }, votes) = (&self.config, self.vote_store.votes());
         if votes.is_empty() {
             return Ok(());
         }

@@ -1,4 +1,4 @@
-//! The market's counter, which [`Counter`](crate::Counter) calls. It needs no token: a ticket is useless
+//! The market's counter, which [`MarketClient`](crate::MarketClient) calls. It needs no token: a ticket is useless
 //! without its worker's key, pay goes only to the owner, and votes and payslips are signed.
 
 use std::collections::BTreeMap;

@@ -39,7 +39,7 @@ impl Blobs {
     /// and mends the first. The blob is lost only if both are.
     pub async fn get_either(&self, key: &str, digest: impl Into<Hash>) -> Result<Bytes, Error> {
         let (digest, copy) = (digest.into(), copy_key(key));
-        let failure = match self.impatient().get(key, digest).await {
+        let failure = match self.fail_fast().get(key, digest).await {
             Ok(bytes) => return Ok(bytes),
             Err(failure) => failure,
         };
@@ -67,7 +67,7 @@ impl Blobs {
     pub async fn ensure(&self, key: &str, bytes: Bytes) -> Result<(), Error> {
         let digest = blake3::hash(&bytes);
         let size = bytes.len() as u64 + self.s3().map_or(0, |_| overhead(key));
-        let is_sound = self.hasty().impatient().get_stored(key, digest).await.is_ok();
+        let is_sound = self.allow_missing().fail_fast().get_stored(key, digest).await.is_ok();
         // A copy of another size is plain, and shares its blocks with the first.
         if is_sound && self.confirm(key, digest).await? == size {
             return Ok(());

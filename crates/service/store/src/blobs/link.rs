@@ -18,7 +18,7 @@ use reqwest::RequestBuilder;
 use reqwest::header::{CONTENT_LENGTH, HeaderMap};
 
 use super::repeating::{Change, Repeats};
-use crate::progress::Progress;
+use crate::progress::RequestProgress;
 
 const GARAGE_NODES: usize = 3;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -28,13 +28,13 @@ const LONGEST_IDLE: Duration = Duration::from_secs(15);
 const PIECE_BYTES: usize = 64 << 10;
 
 tokio::task_local! {
-    static METERED: (Arc<Progress>, Option<Arc<Change>>);
+    static METERED: (Arc<RequestProgress>, Option<Arc<Change>>);
     static HEARD: Cell<Heard>;
 }
 
 /// Counts all that `requests` move as `progress`. If they are `repeatable`, that says what they change.
 pub(super) async fn metered<F: Future>(
-    progress: &Arc<Progress>,
+    progress: &Arc<RequestProgress>,
     repeatable: Option<Change>,
     requests: F,
 ) -> F::Output {
@@ -144,7 +144,7 @@ impl HttpService for Link {
 fn with_body(
     request: RequestBuilder,
     body: &Bytes,
-    progress: Option<&Arc<Progress>>,
+    progress: Option<&Arc<RequestProgress>>,
 ) -> RequestBuilder {
     // The connection may outlive the request.
     let Some(progress) = progress.filter(|_| body.len() > PIECE_BYTES).map(Arc::downgrade) else {

@@ -38,7 +38,7 @@ impl Blobs {
         part: &str,
         is_sound: &IsSound<'_>,
     ) -> Result<Bytes, Error> {
-        let (key, hurried) = (split_key(part).0, self.hasty().impatient());
+        let (key, hurried) = (split_key(part).0, self.allow_missing().fail_fast());
         let failure = match hurried.get_under(part, is_sound).await {
             Ok(bytes) => return Ok(bytes),
             Err(failure) => failure,

@@ -46,7 +46,7 @@ pub use copies::copy_key;
 use folder::Folder;
 pub use given_up::GIVEN_UP;
 use moving::Movable;
-use parts::Held;
+use parts::PartCache;
 pub use parts::{part_key, split_key};
 use repeating::Change;
 use s3::S3;
@@ -70,13 +70,13 @@ type Objects = Arc<dyn ObjectStore>;
 pub struct Blobs {
     backend: Movable,
     cache: Option<Arc<Cache>>,
-    held: Arc<Held>,
+    held: Arc<PartCache>,
     suspicions: Arc<Suspicions>,
     counters: Arc<Counters>,
     watcher: Option<Arc<dyn Fn() + Send + Sync>>,
     longest: u64,
-    is_hasty: bool,
-    is_impatient: bool,
+    allows_missing: bool,
+    fails_fast: bool,
     quorum: Quorum,
 }
 
@@ -117,13 +117,13 @@ impl Blobs {
             backend: Movable::new(backend),
             cache: None,
             quorum: Quorum::All,
-            held: Arc::new(Held::new()),
+            held: Arc::new(PartCache::new()),
             suspicions: Arc::new(Suspicions::new()),
             counters: Arc::default(),
             watcher: None,
             longest: u64::MAX,
-            is_hasty: false,
-            is_impatient: false,
+            allows_missing: false,
+            fails_fast: false,
         }
     }
 
@@ -161,15 +161,15 @@ impl Blobs {
     /// The same blobs, for a reader that expects some to be absent, and believes it at once.
     /// Any other reader takes absence for a suspicion, and spends two seconds on checking it,
     /// unless the blob was [given up](Self::is_given_up).
-    pub fn hasty(&self) -> Self {
-        Self { is_hasty: true, ..self.clone() }
+    pub fn allow_missing(&self) -> Self {
+        Self { allows_missing: true, ..self.clone() }
     }
 
     /// The same blobs, for a reader that holds something which others need, and will come back.
     /// While a blob gives errors and is not yet called unreadable, it is unavailable at once.
     /// Any other reader waits to learn which it is.
-    pub fn impatient(&self) -> Self {
-        Self { is_impatient: true, ..self.clone() }
+    pub fn fail_fast(&self) -> Self {
+        Self { fails_fast: true, ..self.clone() }
     }
 
     /// The blobs that are [`Error::Unreadable`] just now.

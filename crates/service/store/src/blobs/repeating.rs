@@ -13,7 +13,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::Key;
-use crate::progress::Progress;
+use crate::progress::RequestProgress;
 
 /// A longer body may still be draining from the sockets' buffers, out of our sight.
 const SHORT_BYTES: usize = 256 << 10;
@@ -65,7 +65,7 @@ impl Repeats {
     /// The outcome of `first`, whose body has this `length`, or of `second` if that comes sooner.
     pub(super) async fn race<F: Future<Output: Send> + Send + 'static>(
         &self,
-        (progress, change): (&Progress, Arc<Change>),
+        (progress, change): (&RequestProgress, Arc<Change>),
         length: usize,
         first: F,
         second: impl FnOnce() -> F,
@@ -90,7 +90,7 @@ impl Repeats {
     }
 
     /// A long write is lost only if one as long, which began after it, has been answered.
-    async fn is_due(&self, progress: &Progress, began: Instant, length: usize) {
+    async fn is_due(&self, progress: &RequestProgress, began: Instant, length: usize) {
         progress.lag(began).await;
         let has_overtaken = |&(other, bytes): &(Instant, usize)| {
             other > began + progress.patience.member / 2 && bytes >= length - length / 8
@@ -148,7 +148,7 @@ mod tests {
             let began = Instant::now();
             self.repeats.clear_way(&change).await;
             let patience = Patience { member: SECOND, total: 15 * SECOND };
-            let progress = Progress::new(patience, &Arc::default(), 0);
+            let progress = RequestProgress::new(patience, &Arc::default(), 0);
             let again = || {
                 self.repeated.fetch_add(1, Relaxed);
                 sleep(second * SECOND)

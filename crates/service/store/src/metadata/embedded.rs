@@ -88,14 +88,14 @@ impl Metadata for Embedded {
     }
 }
 
-struct Held {
+struct LockedMirror {
     mirror: Mirror,
     /// Last, so that it is released once the files are closed.
     _lock: File,
 }
 
 /// Opens the files and commits once, which gives a new epoch, unless somebody else has them.
-fn begin(dir: &Path) -> Result<Option<Held>, Error> {
+fn begin(dir: &Path) -> Result<Option<LockedMirror>, Error> {
     let lock = File::options().append(true).create(true).open(dir.join(LOCK))?;
     match lock.try_lock() {
         Err(TryLockError::WouldBlock) => return Ok(None),
@@ -103,13 +103,13 @@ fn begin(dir: &Path) -> Result<Option<Held>, Error> {
     }
     let mut mirror = Mirror::open(dir)?;
     mirror.commit(&Changes::new())?;
-    Ok(Some(Held { mirror, _lock: lock }))
+    Ok(Some(LockedMirror { mirror, _lock: lock }))
 }
 
 struct EmbeddedTerm {
     advertise: String,
     epoch: u64,
-    held: Arc<Mutex<Option<Held>>>,
+    held: Arc<Mutex<Option<LockedMirror>>>,
     reserve: Reserve,
     over: watch::Sender<bool>,
     notices: Notices,

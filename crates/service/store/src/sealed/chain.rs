@@ -13,7 +13,7 @@ use prost::Message;
 
 use super::Pairs;
 use super::log::Page;
-use super::marks::Mark;
+use super::marks::LogSegment;
 
 /// A checkpoint is due once the pages since the last weigh so many times as much as it did.
 const PAGES_A_CHECKPOINT: usize = 4;
@@ -25,7 +25,7 @@ const BYTES_A_MARK: u64 = 4 << 10;
 /// A mark, and the number of the latest checkpoint that it leads to.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Link {
-    pub(super) mark: Mark,
+    pub(super) mark: LogSegment,
     root: u64,
 }
 
@@ -41,7 +41,7 @@ pub(super) struct Chain {
     /// The two latest that are confirmed, in order.
     latest: Vec<Link>,
     /// The latest that is confirmed.
-    checkpoint: Option<Mark>,
+    checkpoint: Option<LogSegment>,
     /// The number of the latest checkpoint that was begun.
     begun: u64,
     /// Whether that one is still on its way.
@@ -66,7 +66,7 @@ impl Chain {
     }
 
     /// What this mark is to hold: the latest changes, or all records if a checkpoint is due.
-    pub(super) fn page(&mut self, mark: Mark, records: &Pairs) -> (Link, Page) {
+    pub(super) fn page(&mut self, mark: LogSegment, records: &Pairs) -> (Link, Page) {
         let is_due = !self.is_checkpointing && (self.credit == 0 || mark.number >= self.due);
         let Some(checkpoint) = self.checkpoint.filter(|_| !is_due) else {
             let page = Page::checkpoint(records.clone());

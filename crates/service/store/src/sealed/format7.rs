@@ -7,7 +7,7 @@ use super::envelope::Envelope;
 use super::marks::{self, Marks};
 use super::opening::{fill_in, find_head, judge};
 use super::sum::Sum;
-use super::{Pairs, SeenMarks, Snapshot, WorthOf, copy_of, format6};
+use super::{HighWaterMark, Pairs, Snapshot, WorthOf, copy_of, format6};
 use crate::{Blobs, Error, Term, Write};
 
 pub(super) const FORMAT: u8 = 7;
@@ -41,7 +41,7 @@ async fn mended(
     let (deployment, head, check) = find_head(stored, 0)?;
     let (marks, found) = (Marks::new(blobs.clone(), deployment), marks::list(blobs, 0).await?);
     let (mut records, _) =
-        judge(stored, &head, &check, &marks, &found, worth, &SeenMarks::default()).await?;
+        judge(stored, &head, &check, &marks, &found, worth, &HighWaterMark::default()).await?;
     fill_in(&mut records, &marks, &marks.ours(&found), stored, worth).await?;
     if let Write::Put(key, head) = head.put(Sum::of_all(&records, worth)) {
         records.insert(key, head);

@@ -10,7 +10,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use super::Pairs;
-use super::marks::Mark;
+use super::marks::LogSegment;
 use super::seen::Place;
 use crate::Write;
 
@@ -26,7 +26,7 @@ const HISTORIES_KEPT: usize = 256;
 pub(super) const SUCCESSOR: u128 = u128::MAX;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(super) struct Past {
+pub(super) struct MarkHistory {
     /// Marks with a lower number were left behind by a restore.
     pub(super) excused: u64,
     /// The nonce of the latest restore onto other stores, such as a rehearsal's, or [`SUCCESSOR`].
@@ -34,7 +34,7 @@ pub(super) struct Past {
     pub(super) stay: Stay,
     /// An earlier version has forgotten the terms of marks with a lower number.
     horizon: u64,
-    ends: Vec<Mark>,
+    ends: Vec<LogSegment>,
     /// For each restore, the history that it went on from, and the number of that one's last mark.
     pub(super) histories: Vec<(u128, u64)>,
     #[serde(skip)]
@@ -44,15 +44,15 @@ pub(super) struct Past {
     paged: BTreeMap<u32, u64>,
 }
 
-/// What follows the other fields of a [`Past`], where an earlier version overlooks it.
+/// What follows the other fields of a [`MarkHistory`], where an earlier version overlooks it.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Later {
-    /// The key of [tokens](super::witnesses), or zeros. It outlasts a change of the receipt key.
+    /// The key of [tokens](super::observers), or zeros. It outlasts a change of the receipt key.
     pub(super) token_key: [u8; 32],
     /// The origin that these very stores had, until a lossless restore made them the [`SUCCESSOR`].
     pub(super) former_origin: Option<u128>,
-    /// Whether the bucket has been given its [anchors](super::anchor).
-    pub(super) is_anchored: bool,
+    /// Whether the bucket has been given its [sentinels](super::sentinel).
+    pub(super) has_sentinel: bool,
     /// That of the latest term. A new metadata store would count from the start.
     pub(super) epoch: u64,
     /// Stands for the receipt key of the latest term, or else for the address that signed a receipt.
@@ -78,7 +78,7 @@ impl Later {
 
 /// Where a value of [`TERMS`] has the key of tokens, if it has one.
 pub(super) fn token_key_in(terms: &mut [u8]) -> Option<&mut [u8; 32]> {
-    let at = terms.len() - postcard::take_from_bytes::<Past>(terms).ok()?.1.len();
+    let at = terms.len() - postcard::take_from_bytes::<MarkHistory>(terms).ok()?.1.len();
     terms[at..].first_chunk_mut()
 }
 
@@ -105,9 +105,9 @@ pub(super) fn history_of(records: &Pairs) -> u128 {
     hash.and_then(|it| it.first_chunk().copied()).map_or(0, u128::from_le_bytes)
 }
 
-impl Past {
+impl MarkHistory {
     /// Of records that go with these marks, which are in order.
-    pub(super) fn of(records: &Pairs, marks: &[Mark]) -> Self {
+    pub(super) fn of(records: &Pairs, marks: &[LogSegment]) -> Self {
         // Format 6 kept no terms. Its history still tells a rehearsal from production.
         let unknown =
             || Self { origin: history_of(records), horizon: marks[0].number, ..Self::default() };
@@ -143,29 +143,29 @@ impl Past {
         postcard::to_extend(&(&self, &self.later), Vec::new()).expect("it is plain data")
     }
 
-    pub(super) fn add(&mut self, mark: Mark) {
+    pub(super) fn add(&mut self, mark: LogSegment) {
         match self.ends.iter_mut().find(|end| end.nonce == mark.nonce) {
             Some(end) => *end = mark.max(*end),
             None => self.ends.push(mark),
         }
     }
 
-    pub(super) fn has(&self, mark: Mark) -> bool {
+    pub(super) fn has(&self, mark: LogSegment) -> bool {
         self.ends.iter().any(|end| end.nonce == mark.nonce && mark.number <= end.number)
             || self.paged.get(&(mark.nonce as u32)).is_some_and(|&end| mark.number <= end)
     }
 
-    pub(super) fn is_too_old(&self, mark: Mark) -> bool {
+    pub(super) fn is_too_old(&self, mark: LogSegment) -> bool {
         mark.number < self.horizon
     }
 
     /// Whether a restore has gone on from this history, at this mark or a later one.
-    pub(super) fn went_on_from(&self, history: u128, mark: Mark) -> bool {
+    pub(super) fn went_on_from(&self, history: u128, mark: LogSegment) -> bool {
         self.histories.iter().any(|&(left, end)| left == history && mark.number <= end)
     }
 
     /// Whether somebody who saw this mark has no news. What a restore left behind is no news.
-    pub(super) fn explains(&self, mark: Mark) -> bool {
+    pub(super) fn explains(&self, mark: LogSegment) -> bool {
         self.has(mark) || self.is_too_old(mark) || mark.number < self.excused
     }
 
@@ -191,7 +191,7 @@ impl Past {
 
     /// Whether a mark of another origin may be of the service that took the place of these stores.
     /// Otherwise it is a rehearsal's. The marks that follow a restore are numbered from its time.
-    pub(super) fn was_away_at(&self, mark: Mark) -> bool {
+    pub(super) fn was_away_at(&self, mark: LogSegment) -> bool {
         self.stay.away.contains(&mark.number)
     }
 }
@@ -200,10 +200,10 @@ impl Past {
 #[test]
 fn what_earlier_versions_wrote_after_the_past_is_kept() {
     let fewer = postcard::to_extend(&([7u8; 32], Some(3u128), true, 9u64), Vec::new()).unwrap();
-    let Later { token_key, former_origin, is_anchored, epoch, certificate, .. } =
+    let Later { token_key, former_origin, has_sentinel, epoch, certificate, .. } =
         Later::parse(&fewer);
     assert_eq!(
-        (token_key, former_origin, is_anchored, epoch, certificate),
+        (token_key, former_origin, has_sentinel, epoch, certificate),
         ([7; 32], Some(3), true, 9, [0; 16])
     );
     assert_eq!(Later::parse(&3u128.to_le_bytes()).former_origin, Some(3));

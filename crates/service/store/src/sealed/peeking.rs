@@ -2,17 +2,17 @@
 
 use super::marks::{self, Marks};
 use super::opening::{find_head, is_bare, judge};
-use super::{Pairs, Sealed, SeenMarks, WorthOf, visible};
+use super::{DurableLog, HighWaterMark, Pairs, WorthOf, visible};
 use crate::{Blobs, Error, Metadata};
 
-impl Sealed {
+impl DurableLog {
     /// Refuses what [`Self::open`] would, and else gives the records. It takes no term, and writes
     /// nothing. `None` if a leader is too busy with the store for it to be read.
     pub async fn peek(
         metadata: &dyn Metadata,
         blobs: &Blobs,
         worth: WorthOf,
-        seen: &SeenMarks,
+        seen: &HighWaterMark,
     ) -> Result<Option<Pairs>, Error> {
         let mut found = marks::list(blobs, 0).await?;
         let Some(stored) = metadata.peek().await? else { return Ok(None) };

@@ -2,14 +2,14 @@
 //!
 //! A service is known by the deployment of its first cell. That id is drawn at random, so a service
 //! that is founded again has another, and clients and markets can tell. But it has the same *name*:
-//! a secret from the files of `configure`. Each [token](super::witnesses) ends with the deployment and
+//! a secret from the files of `configure`. Each [token](super::observers) ends with the deployment and
 //! the time of its founding, under a MAC by that name. Of two with one name, the later must not serve.
 
 use serde::{Deserialize, Serialize};
 
-use super::marks::Mark;
-use super::witnesses::{FIRST_PART, are_equal, key_of, mac};
-use super::{Deployment, Sealed};
+use super::marks::LogSegment;
+use super::observers::{FIRST_PART, are_equal, key_of, mac};
+use super::{Deployment, DurableLog};
 use crate::Error;
 
 const FOUNDED_AGAIN: &str = "a worker or a client has seen an earlier service with these keys, so \
@@ -47,7 +47,7 @@ impl Service {
     }
 }
 
-impl Sealed {
+impl DurableLog {
     /// The service whose first cell this is.
     pub fn service(&self) -> Service {
         let (past, deployment) = (&self.past, self.deployment().0);
@@ -74,7 +74,7 @@ impl Sealed {
             return Ok(());
         }
         let ours = self.progress().confirmed;
-        self.stop(FOUNDED_AGAIN, Mark { nonce: !self.nonce, ..ours }).await
+        self.stop(FOUNDED_AGAIN, LogSegment { nonce: !self.nonce, ..ours }).await
     }
 }
 

@@ -10,10 +10,10 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-use super::log::Held;
-use super::marks::{self, Mark};
+use super::log::SegmentCheck;
+use super::marks::{self, LogSegment};
 use super::pace::Pace;
-use super::{Pairs, Sealed, visible};
+use super::{DurableLog, Pairs, visible};
 use crate::Error;
 
 /// For so long after it has seen no rival, a term may answer reads. A restore waits as long after
@@ -21,7 +21,7 @@ use crate::Error;
 pub(super) const LEASE: Duration = Duration::from_secs(3);
 
 /// How far the marks have followed the commits.
-pub(super) struct Progress {
+pub(super) struct MarkProgress {
     /// Counts the commits. What earlier terms left counts as the first.
     pub(super) changes: u64,
     /// When the latest was made.
@@ -38,14 +38,14 @@ pub(super) struct Progress {
     /// For each record that no mark holds as it is now, the change that put it.
     unmarked: BTreeMap<String, u64>,
     /// The latest mark that was written, and then seen to have no rival.
-    pub(super) confirmed: Mark,
+    pub(super) confirmed: LogSegment,
     /// When the latest listing began that showed no rival.
     owned: Option<Instant>,
     /// When the last attempt at a mark ended.
     pub(super) tried: Instant,
     /// Of that attempt.
     pub(super) failure: Option<Error>,
-    /// A witness has shown that the stores were put back.
+    /// An observer has shown that the stores were put back.
     pub(super) refusal: Option<Error>,
 }
 
@@ -57,8 +57,8 @@ pub struct Unmarked {
     pub why: Error,
 }
 
-impl Progress {
-    pub(super) fn new(confirmed: Mark) -> Self {
+impl MarkProgress {
+    pub(super) fn new(confirmed: LogSegment) -> Self {
         let (marked, awaited, urgent, unmarked, owned, failure, refusal) = <_>::default();
         let (tried, changed, pace) = (Instant::now(), Instant::now(), Pace::new());
         Self {
@@ -85,7 +85,7 @@ impl Progress {
     }
 
     /// This mark holds so many changes. A later one may have been confirmed already.
-    pub(super) fn confirm(&mut self, mark: Mark, changes: u64) {
+    pub(super) fn confirm(&mut self, mark: LogSegment, changes: u64) {
         (self.confirmed, self.marked) = (self.confirmed.max(mark), self.marked.max(changes));
         (self.tried, self.failure) = (Instant::now(), None);
         self.unmarked.retain(|_, change| *change > changes);
@@ -128,8 +128,8 @@ impl Progress {
     }
 }
 
-impl Sealed {
-    pub(super) fn progress(&self) -> MutexGuard<'_, Progress> {
+impl DurableLog {
+    pub(super) fn progress(&self) -> MutexGuard<'_, MarkProgress> {
         self.progress.lock().expect("no holder panics")
     }
 
@@ -211,7 +211,7 @@ impl Sealed {
         let from = self.progress().confirmed.number;
         let found = self.marks.ours(&marks::list(&self.marks.blobs, from).await?);
         Ok(match self.marks.read_latest(&found).await? {
-            Some((_, Held::Records(records))) => Some(visible(records)),
+            Some((_, SegmentCheck::Records(records))) => Some(visible(records)),
             _ => None,
         })
     }

@@ -7,9 +7,9 @@ use std::collections::BTreeMap;
 
 use super::audit::Audit;
 use super::head::{Check, Head};
-use super::log::Held;
-use super::marks::{Mark, Marks};
-use super::past::{HISTORY, Past, TERMS, history_of};
+use super::log::SegmentCheck;
+use super::marks::{LogSegment, Marks};
+use super::past::{HISTORY, MarkHistory, TERMS, history_of};
 use super::{Pairs, REBUILT, WorthOf, format6};
 use crate::Error;
 
@@ -80,17 +80,17 @@ impl State {
         ours == theirs || ours < theirs && audit.fill_from(check, &other.records).is_none()
     }
 
-    fn marked(mark: Mark, mut records: Pairs) -> Self {
+    fn marked(mark: LogSegment, mut records: Pairs) -> Self {
         records.insert(REBUILT.into(), Vec::new());
         Self { head: Head::at(mark), records, damage: None }
     }
 
-    fn past(&self) -> Past {
-        Past::of(&self.records, &[self.head.last, self.head.next])
+    fn past(&self) -> MarkHistory {
+        MarkHistory::of(&self.records, &[self.head.last, self.head.next])
     }
 
     /// Whether this mark of `other` is in its past.
-    fn has_passed(&self, other: &Self, mark: Mark) -> bool {
+    fn has_passed(&self, other: &Self, mark: LogSegment) -> bool {
         let (past, history) = (self.past(), history_of(&other.records));
         // A rehearsal's numbers are far higher than production's, so age alone proves little.
         let is_ours = history == history_of(&self.records) || past.went_on_from(history, mark);
@@ -136,21 +136,21 @@ pub(super) async fn choose(
     mut given: Option<State>,
     earlier: Pairs,
     marks: &Marks,
-    found: &[Mark],
+    found: &[LogSegment],
 ) -> Result<Choice, Error> {
     let (mut losses, mut marked, mut latest) = (Vec::new(), None, None);
     for &mark in found.iter().rev() {
         let loss = match marks.read(mark).await? {
-            Held::Fence => continue,
-            Held::Records(records) => {
+            SegmentCheck::Fence => continue,
+            SegmentCheck::Records(records) => {
                 marked = Some(State::marked(mark, records));
                 latest.get_or_insert(mark);
                 break;
             }
-            Held::Alarm => {
+            SegmentCheck::Alarm => {
                 "the bucket or both stores have been put back: a witness has seen marks that they lack"
             }
-            Held::Nothing => "the bucket's latest mark holds no records that can be read",
+            SegmentCheck::Nothing => "the bucket's latest mark holds no records that can be read",
         };
         let is_known = given.as_ref().is_some_and(|given| {
             let (past, was_restored) = (given.past(), given.records.contains_key(HISTORY));
@@ -212,7 +212,7 @@ impl Choice {
     /// records, and has something that they lack.
     pub(super) fn consider_remains(&mut self, remains: &Audit) {
         let (terms, past) =
-            (remains.values.get(TERMS), Past::of(&remains.values, &[<_>::default()]));
+            (remains.values.get(TERMS), MarkHistory::of(&remains.values, &[<_>::default()]));
         // Within one term only the head tells which is the later. Marks hold all that was told.
         let is_in_doubt = terms.is_none() || terms == self.records.get(TERMS);
         let may_be_later = terms.is_some() && past.has(self.head.next)

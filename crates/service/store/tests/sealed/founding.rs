@@ -1,6 +1,6 @@
 //! Founding a deployment, and refusing one that was founded in the place of another.
 
-use shardproof_store::{Deployment, Envelope, Error, Restoring, Sealed, SeenMarks, Term};
+use shardproof_store::{Deployment, DurableLog, Envelope, Error, HighWaterMark, Restoring, Term};
 
 use crate::rig::{SECRET, Stores, put, worth};
 
@@ -29,7 +29,7 @@ async fn or_at_another_address_if_it_has_refused_those_stores_while_they_were_em
             (stores._dir.path().join("seen"), &[[7, 0, 0, 0, 0, 0, 0, 0]; 5].concat());
         let earlier = Envelope { version: 6, deployment: Deployment::default(), value };
         std::fs::write(&file, earlier.seal("seen-marks")).unwrap();
-        let remembering = SeenMarks::load(&file, "new").founding(true);
+        let remembering = HighWaterMark::load(&file, "new").founding(true);
         if has_refused {
             assert!(stores.open_with(remembering.clone()).await.is_err());
         }
@@ -43,7 +43,7 @@ async fn a_standby_refuses_a_deployment_that_was_founded_at_its_new_address() {
     let [lost, emptied] = [Stores::new().await, Stores::new().await];
     lost.open_with(lost.newcomer("old")).await.unwrap();
     let file = lost.file_of_a_standby("old").await;
-    let standby = || SeenMarks::load(&file, "new").founding(true);
+    let standby = || HighWaterMark::load(&file, "new").founding(true);
     // It would have refused them, had it been elected first.
     assert!(matches!(Stores::new().await.open_with(standby()).await, Err(Error::Refused(_))));
 
@@ -66,7 +66,7 @@ async fn nobody_founds_one_beside_a_standby_whose_file_an_earlier_version_wrote_
     entries.retain(|entry| entry[40..56] != [0; 16]);
     assert_eq!((sealed.value.len(), entries.len()), (160, 1));
     std::fs::write(&file, Envelope { value: entries[0], ..sealed }.seal("seen-marks")).unwrap();
-    let standby = || SeenMarks::load(&file, "new");
+    let standby = || HighWaterMark::load(&file, "new");
     assert!(matches!(Stores::new().await.open_with(standby()).await, Err(Error::Refused(_))));
 
     assert!(emptied.open_with(emptied.newcomer("new").founding(false)).await.is_err());
@@ -74,11 +74,11 @@ async fn nobody_founds_one_beside_a_standby_whose_file_an_earlier_version_wrote_
     assert!(is_refused, "it leads a deployment that has taken the place of its own");
 }
 
-fn token(term: &Sealed, name: &[u8; 32]) -> String {
+fn token(term: &DurableLog, name: &[u8; 32]) -> String {
     term.service().sign(&term.token(&SECRET), name)
 }
 
-async fn hear(term: &Sealed, token: &str) -> Result<(), Error> {
+async fn hear(term: &DurableLog, token: &str) -> Result<(), Error> {
     term.hear(token, &SECRET).await?;
     term.hear_of_others(token, &term.service(), &[SECRET]).await
 }
@@ -104,7 +104,7 @@ async fn so_does_a_worker_or_a_client_if_no_coordinator_remembers() {
 }
 
 /// Whether the token of an earlier deployment stops one at another address that has taken a circuit.
-async fn a_late_token_stops_a_newer_deployment(token: impl Fn(&Sealed) -> String) -> bool {
+async fn a_late_token_stops_a_newer_deployment(token: impl Fn(&DurableLog) -> String) -> bool {
     let [first, second] = [Stores::new().await, Stores::new().await];
     let former = first.open_with(first.newcomer("old")).await.unwrap();
     let term = second.open_with(second.newcomer("new")).await.unwrap();
@@ -128,7 +128,7 @@ async fn a_late_witness_stops_a_service_that_was_founded_again() {
 /// It also stood for an address and a URL.
 #[tokio::test]
 async fn so_does_one_whose_token_is_of_format_9() {
-    let of_format_9 = |term: &Sealed| {
+    let of_format_9 = |term: &DurableLog| {
         let (first, deployment) = (term.token(&SECRET), term.deployment());
         let body =
             format!("{first}{deployment}{:016x}{}", 1_700_000_000_000_000u64, "7".repeat(32));
@@ -139,7 +139,7 @@ async fn so_does_one_whose_token_is_of_format_9() {
     assert!(a_late_token_stops_a_newer_deployment(of_format_9).await);
 }
 
-/// It would serve until a witness returns.
+/// It would serve until an observer returns.
 #[tokio::test]
 async fn none_is_founded_without_the_operators_word() {
     let stores = Stores::new().await;
@@ -218,14 +218,14 @@ type Keys = (u8, u8, bool);
 /// had `its_keys`. An earlier version's backup names none.
 async fn refuses_a_backup(its_keys: Option<Keys>, present: Keys) -> bool {
     let [theirs, empty] = [Stores::new().await, Stores::new().await];
-    let with = |seen: SeenMarks, &(receipts, certificate, is_in_folder): &Keys| {
+    let with = |seen: HighWaterMark, &(receipts, certificate, is_in_folder): &Keys| {
         let seen = seen.signing_as(&[receipts]).with_secret(&[receipts; 32]);
         seen.certified_by(&[certificate], is_in_folder)
     };
     let term =
         theirs.open_with(its_keys.iter().fold(theirs.newcomer("there"), with)).await.unwrap();
     let backup = term.snapshot().await.unwrap().without_token_key(worth);
-    let restore = async |seen: SeenMarks| {
+    let restore = async |seen: HighWaterMark| {
         let (raw, blobs, backup) = (empty.raw.clone(), empty.blobs.clone(), Some(backup.clone()));
         let mut restoring =
             Restoring::look(raw, blobs, worth, backup, seen, rand::random()).await?;

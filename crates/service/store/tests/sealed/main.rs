@@ -5,6 +5,6 @@ mod format_7;
 mod founding;
 mod marks;
 mod mending;
+mod observers;
 mod restoring;
 mod rig;
-mod witnesses;

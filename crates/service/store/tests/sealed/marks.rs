@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use shardproof_store::{Archive, Blobs, Error, MARKS, REBUILT, Sealed, Term, Write};
+use shardproof_store::{Archive, Blobs, DurableLog, Error, MARKS, REBUILT, Term, Write};
 
 use crate::rig::{Stores, put};
 
@@ -65,7 +65,7 @@ async fn an_archived_record_is_never_replaced_by_other_sound_bytes() {
 }
 
 /// Keeps the term marking until the bucket has at most so many marks, and returns how many.
-async fn tidied_to(most: usize, stores: &Stores, term: &Sealed) -> usize {
+async fn tidied_to(most: usize, stores: &Stores, term: &DurableLog) -> usize {
     let tidied = async {
         loop {
             match stores.blobs.list(MARKS).await.unwrap().len() {
@@ -135,8 +135,8 @@ async fn nor_does_one_that_is_emptied_of_all_but_its_latest_marks() {
     stores.blobs.put("keys/key", "key".into()).await.unwrap();
     stores.open_with(stores.newcomer("here")).await.unwrap();
     // The loss of one blob is only damage.
-    for anchor in stores.blobs.list("anchors").await.unwrap() {
-        stores.blobs.delete(&anchor).await.unwrap();
+    for sentinel in stores.blobs.list("anchors").await.unwrap() {
+        stores.blobs.delete(&sentinel).await.unwrap();
         stores.open_with(stores.newcomer("here")).await.unwrap();
     }
     let listed = stores.blobs.list("").await.unwrap();

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 use std::time::Duration;
 
-use shardproof_store::{Error, MAX_WRITES, REBUILT, Restoring, SeenMarks, Term, Write};
+use shardproof_store::{Error, HighWaterMark, MAX_WRITES, REBUILT, Restoring, Term, Write};
 
 use crate::rig::{Stores, put, worth};
 
@@ -116,7 +116,7 @@ async fn nor_does_a_second_try_go_on_from_half_of_a_large_backup() {
             .await;
     }
     let backup = lost.open().await.unwrap().0.snapshot().await.unwrap();
-    let seen = SeenMarks::default();
+    let seen = HighWaterMark::default();
     lost.open_with(seen.clone()).await.unwrap();
     for commits in 0..5 {
         let stores = Stores::new().await;

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use shardproof_store::{
-    Blobs, Deployment, Envelope, Error, Restoring, Sealed, SeenMarks, StoreConfig, Term, Worth,
-    Write,
+    Blobs, Deployment, DurableLog, Envelope, Error, HighWaterMark, Restoring, StoreConfig, Term,
+    Worth, Write,
 };
 use tempfile::TempDir;
 
@@ -36,9 +36,15 @@ impl Stores {
         Self { raw: metadata.lead("").await.unwrap(), blobs, _dir: dir }
     }
 
-    pub async fn open(&self) -> Result<(Arc<Sealed>, Records), Error> {
-        Sealed::open(self.raw.clone(), self.blobs.clone(), worth, rand::random(), <_>::default())
-            .await
+    pub async fn open(&self) -> Result<(Arc<DurableLog>, Records), Error> {
+        DurableLog::open(
+            self.raw.clone(),
+            self.blobs.clone(),
+            worth,
+            rand::random(),
+            <_>::default(),
+        )
+        .await
     }
 
     pub async fn commit(&self, writes: Vec<Write>) {
@@ -106,14 +112,14 @@ impl Stores {
         copy
     }
 
-    pub async fn open_with(&self, seen: SeenMarks) -> Result<Arc<Sealed>, Error> {
+    pub async fn open_with(&self, seen: HighWaterMark) -> Result<Arc<DurableLog>, Error> {
         let (raw, blobs) = (self.raw.clone(), self.blobs.clone());
-        Ok(Sealed::open(raw, blobs, worth, rand::random(), seen).await?.0)
+        Ok(DurableLog::open(raw, blobs, worth, rand::random(), seen).await?.0)
     }
 
     /// A coordinator that remembers nothing, has `--found`, and knows the bucket by this address.
-    pub fn newcomer(&self, address: &str) -> SeenMarks {
-        SeenMarks::load(&self._dir.path().join("absent"), address).founding(true)
+    pub fn newcomer(&self, address: &str) -> HighWaterMark {
+        HighWaterMark::load(&self._dir.path().join("absent"), address).founding(true)
     }
 
     pub async fn restore_at(&self, address: &str, ask: fn(&mut Restoring)) {
@@ -126,12 +132,12 @@ impl Stores {
     }
 
     /// Restores them at this address, and leads. Returns a token, and a coordinator's file.
-    pub async fn witnesses_of_a_restore(&self, address: &str) -> (String, PathBuf) {
+    pub async fn observers_of_a_restore(&self, address: &str) -> (String, PathBuf) {
         self.restore_at(address, |_| {}).await;
-        self.witnesses_at(address).await
+        self.observers_at(address).await
     }
 
-    pub async fn witnesses_at(&self, address: &str) -> (String, PathBuf) {
+    pub async fn observers_at(&self, address: &str) -> (String, PathBuf) {
         let token = self.open_with(self.newcomer(address)).await.unwrap().token(&SECRET);
         (token, self.file_of_a_standby(address).await)
     }
@@ -142,7 +148,7 @@ impl Stores {
     }
 
     /// What that coordinator remembers, once it has seen the bucket's latest mark too.
-    pub async fn file_of(&self, seen: SeenMarks) -> PathBuf {
+    pub async fn file_of(&self, seen: HighWaterMark) -> PathBuf {
         let file = self._dir.path().join("seen");
         let is_saved = async {
             while !file.exists() {

@@ -10,7 +10,7 @@ use shardproof_calculator::{Caged, Interest};
 use shardproof_digest::Digest;
 use shardproof_protocol::{Commission, Dropped, Identity, Report, Source, WrongInput};
 
-use super::{FETCHES_AT_ONCE, answers::Answers, shelf::Shelf, weighed::Weighed};
+use super::{FETCHES_AT_ONCE, answers::Answers, disk_cache::DiskCache, weighed::Weighed};
 use crate::{Action, Calculated, Calculation, Item};
 
 /// A leader gives a worker one for each thread, and one to compile.
@@ -23,12 +23,12 @@ const COMPILING_A_WASM_BYTE: u64 = 64;
 pub(super) struct Lots {
     /// The worker's own, of which lots take a part.
     limit: u64,
-    held: Vec<Held>,
+    held: Vec<HeldLot>,
     compiled: Weighed<Digest, Caged>,
     pub answers: Answers,
 }
 
-pub(super) struct Held {
+pub(super) struct HeldLot {
     pub digest: Digest,
     calculator: Digest,
     /// The keys that it reads.
@@ -47,7 +47,7 @@ enum Stage {
     Stopping,
 }
 
-impl Held {
+impl HeldLot {
     pub fn awaits(&self, item: Item) -> bool {
         self.is_waiting() && self.items().any(|own| own == item)
     }
@@ -82,7 +82,7 @@ impl Lots {
         self.limit / 2
     }
 
-    fn running(&self) -> impl Iterator<Item = &Held> {
+    fn running(&self) -> impl Iterator<Item = &HeldLot> {
         self.held.iter().filter(|held| !held.is_waiting())
     }
 
@@ -111,10 +111,15 @@ impl Lots {
             return out.push(dropped(digest, Dropped::Cancelled));
         }
         let (needs, stage) = (needs.to_vec(), Stage::Waiting(commission, compiled));
-        self.held.push(Held { digest, calculator, needs, bytes, stage });
+        self.held.push(HeldLot { digest, calculator, needs, bytes, stage });
     }
 
-    pub fn give_up(&mut self, which: impl Fn(&Held) -> bool, why: Dropped, out: &mut Vec<Action>) {
+    pub fn give_up(
+        &mut self,
+        which: impl Fn(&HeldLot) -> bool,
+        why: Dropped,
+        out: &mut Vec<Action>,
+    ) {
         self.held.retain_mut(|held| {
             if matches!(held.stage, Stage::Stopping) || !which(held) {
                 return true;
@@ -128,11 +133,11 @@ impl Lots {
     pub fn advance(
         &mut self,
         identity: &Identity,
-        shelf: &mut Shelf,
+        disk_cache: &mut DiskCache,
         pinned: &mut BTreeSet<Item>,
         out: &mut Vec<Action>,
     ) -> bool {
-        pinned.extend(self.held.iter().flat_map(Held::items));
+        pinned.extend(self.held.iter().flat_map(HeldLot::items));
         let running = self.running().count();
         for at in 0..self.held.len() {
             let has_room = self.running_bytes() + self.held[at].bytes <= self.room();
@@ -142,15 +147,17 @@ impl Lots {
             }
             for (item, source) in held.items().zip(&held.needs) {
                 // One fetch is left for the steps of proofs.
-                if !shelf.has(item) && !shelf.awaits(item) && shelf.fetches() + 1 < FETCHES_AT_ONCE
+                if !disk_cache.has(item)
+                    && !disk_cache.awaits(item)
+                    && disk_cache.fetches() + 1 < FETCHES_AT_ONCE
                 {
-                    shelf.fetch(item, source, pinned, out);
+                    disk_cache.fetch(item, source, pinned, out);
                 }
             }
-            if !has_room || !held.items().all(|item| shelf.has(item)) {
+            if !has_room || !held.items().all(|item| disk_cache.has(item)) {
                 continue;
             }
-            held.items().for_each(|item| shelf.touch(item));
+            held.items().for_each(|item| disk_cache.touch(item));
             let interest = Interest::default();
             let wanted = interest.wanted();
             let stage = std::mem::replace(&mut held.stage, Stage::Running { _interest: interest });
@@ -172,7 +179,7 @@ impl Lots {
         &mut self,
         now: Duration,
         done: Calculated,
-        shelf: &mut Shelf,
+        disk_cache: &mut DiskCache,
         out: &mut Vec<Action>,
     ) {
         let (lot, digest) = (&done.lot, done.lot.digest());
@@ -190,7 +197,7 @@ impl Lots {
                 // Its words may be the tenant's.
                 tracing::debug!("a lot is handed back: {:?}", error.to_string());
                 if let Some(&WrongInput(damaged)) = error.downcast_ref() {
-                    shelf.discard(Item::Key(damaged), out);
+                    disk_cache.discard(Item::Key(damaged), out);
                 }
                 dropped(digest, Dropped::Cancelled)
             }

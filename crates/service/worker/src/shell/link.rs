@@ -17,7 +17,7 @@ use tonic::{Code, Status, Streaming};
 
 use super::backoff::Backoff;
 use super::dial::{Dialer, Line};
-use super::fetch::Relay;
+use super::fetch::ProxyClient;
 use super::mail::Errand;
 
 /// A cell may accept a worker's answers after it has moved, and says so only once.
@@ -27,7 +27,7 @@ pub(super) const LINGERING: Duration = Duration::from_secs(10);
 pub(super) struct Session {
     pub cell: u32,
     pub epoch: u64,
-    pub relay: Arc<Relay>,
+    pub relay: Arc<ProxyClient>,
     line: Line,
     /// Of its cell. The shell sets it as it takes the offer.
     pub mark: Arc<LatestMark>,
@@ -163,7 +163,7 @@ async fn link(
     };
     last_trouble.clear();
     let (ended, why) = oneshot::channel();
-    let relay = Arc::new(Relay::new(dialer.clone(), Some(line.clone())));
+    let relay = Arc::new(ProxyClient::new(dialer.clone(), Some(line.clone())));
     let mark = Arc::new(LatestMark::open(None));
     let session = Session {
         cell,

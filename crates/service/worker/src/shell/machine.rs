@@ -4,7 +4,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use anyhow::Result;
-use shardproof_kernels::Brake;
+use shardproof_kernels::CancelToken;
 
 use super::usage;
 
@@ -14,7 +14,7 @@ pub(super) const LONGEST_HOLD: Duration = Duration::from_millis(200);
 /// Threads that compute one step at a time.
 pub(super) struct Lane {
     pub threads: rayon::ThreadPool,
-    pub brake: Brake,
+    pub cancel_token: CancelToken,
 }
 
 /// Lends lanes to the workers of a process, so that an idle one holds no thread. Clones share it.
@@ -27,8 +27,8 @@ pub struct Machine {
 
 impl Lane {
     fn new(threads: u32) -> Result<Self> {
-        let brake = Brake::default();
-        Ok(Self { threads: brake.pool(threads as usize)?, brake })
+        let cancel_token = CancelToken::default();
+        Ok(Self { threads: cancel_token.pool(threads as usize)?, cancel_token })
     }
 }
 
@@ -64,7 +64,7 @@ impl Machine {
 }
 
 /// Runs `work` on a new thread that gets a tenth of a core from one that proves. A child inherits that.
-pub(super) fn humbly(work: impl FnOnce() + Send + 'static) {
+pub(super) fn spawn_low_priority(work: impl FnOnce() + Send + 'static) {
     let give_way = |_| {
         // Elsewhere it would apply to the whole process.
         #[cfg(target_os = "linux")]

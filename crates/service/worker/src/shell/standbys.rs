@@ -12,7 +12,7 @@ use shardproof_digest::Digest;
 use shardproof_protocol::Source;
 
 use super::dial::Dialer;
-use super::fetch::Relay;
+use super::fetch::ProxyClient;
 
 /// A standby that fails is left alone for this long, and twice as long after each further failure.
 const FIRST_REST: Duration = Duration::from_secs(2);
@@ -26,7 +26,7 @@ pub(super) struct Standbys {
 }
 
 struct Standby {
-    relay: Relay,
+    relay: ProxyClient,
     is_resting: AtomicBool,
     /// Since it last served an input.
     rests: AtomicU32,
@@ -36,7 +36,7 @@ impl Standbys {
     pub fn new(dialers: Vec<Arc<Dialer>>) -> Self {
         let standby = |dialer| {
             Arc::new(Standby {
-                relay: Relay::new(dialer, None),
+                relay: ProxyClient::new(dialer, None),
                 is_resting: false.into(),
                 rests: 0.into(),
             })

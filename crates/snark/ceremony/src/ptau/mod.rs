@@ -16,7 +16,7 @@ use shardproof_prover::commitment::{Forgery, PowersSetup, PowersWriter};
 use shardproof_verifier::encoding::{G1_BYTES, G2_BYTES};
 use shardproof_verifier::{G2Affine, SetupId};
 
-use crate::Progress;
+use crate::ProgressBars;
 use file::{CONTRIBUTIONS, HEADER, Stream, TAU_G1, TAU_G2, malformed, wrong_length};
 
 /// How many points a thread decodes at once.
@@ -50,7 +50,7 @@ pub fn import_ptau(
     log_rows: u8,
     trust: Trust,
     out: &Path,
-    progress: Progress,
+    progress: ProgressBars,
 ) -> Result<Ptau> {
     let folder = std::path::absolute(out)?.with_file_name("");
     let draft = tempfile::tempdir_in(folder)?;

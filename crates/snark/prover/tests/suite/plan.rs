@@ -1,6 +1,6 @@
 //! The plan says what the combiner and the chunk function really do.
 
-use shardproof_prover::{Answer, Grouping, InputKind, Outline, Plan, Progress};
+use shardproof_prover::{AfterBarrier, Answer, Grouping, InputKind, Outline, Plan};
 
 use crate::sample::Sample;
 
@@ -13,11 +13,11 @@ fn a_plan_describes_each_barrier_of_an_attempt() {
             assert_eq!(Plan::from(outline.clone()), plan);
             let (_, history) = cut.attempt(schedule.clone(), |_, _, _| ());
             assert_eq!(plan.barriers().len(), history.len());
-            let mut progress = Progress::Next(cut.combiner(schedule.clone()));
+            let mut progress = AfterBarrier::Next(cut.combiner(schedule.clone()));
             for (number, (planned, (query, answers))) in
                 plan.barriers().iter().zip(&history).enumerate()
             {
-                let Progress::Next(combiner) = progress else { panic!("the plan is too long") };
+                let AfterBarrier::Next(combiner) = progress else { panic!("the plan is too long") };
                 assert_eq!(
                     (combiner.barrier(), schedule.barrier_of(outline.scheme, 0, query)),
                     (number, Some(number))

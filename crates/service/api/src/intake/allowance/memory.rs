@@ -52,10 +52,10 @@ pub struct Memory {
 }
 
 /// Some of that, until it is dropped.
-pub type Held = [OwnedSemaphorePermit; 2];
+pub type BodyPermit = [OwnedSemaphorePermit; 2];
 
 /// Gives back all but so many bytes.
-pub fn shrink(held: Held, bytes: u64) -> Held {
+pub fn shrink(held: BodyPermit, bytes: u64) -> BodyPermit {
     held.map(|mut room| room.split(bytes as usize).unwrap_or(room))
 }
 
@@ -67,7 +67,7 @@ impl Default for Memory {
 }
 
 impl Memory {
-    pub async fn take(&self, bytes: u64) -> Held {
+    pub async fn take(&self, bytes: u64) -> BodyPermit {
         [self.own_room(bytes).await, self.shared_room(bytes).await]
     }
 
@@ -78,7 +78,7 @@ impl Memory {
         bytes: u64,
         growth: u64,
         body: &mut Incoming,
-    ) -> Result<(Bytes, Held), ApiError> {
+    ) -> Result<(Bytes, BodyPermit), ApiError> {
         let own = self.own_room(bytes * growth).await;
         let mut parts =
             self.arriving.each_ref().map(|it| it.try_acquire_many(0).expect("it is never closed"));
@@ -117,7 +117,7 @@ impl Memory {
     }
 
     /// `None` if it would have to wait.
-    pub fn try_take(&self, bytes: u64) -> Option<Held> {
+    pub fn try_take(&self, bytes: u64) -> Option<BodyPermit> {
         unconstrained(self.take(bytes)).now_or_never()
     }
 }

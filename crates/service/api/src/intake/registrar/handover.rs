@@ -124,7 +124,8 @@ impl Registrar {
         self: &Arc<Self>,
         revoked: &impl Fn(&str, &str) -> Revoked,
     ) -> Result<(), ApiError> {
-        let (blobs, mut takeovers) = (self.node.blobs().hasty(), BTreeMap::<_, usize>::new());
+        let (blobs, mut takeovers) =
+            (self.node.blobs().allow_missing(), BTreeMap::<_, usize>::new());
         for blob in blobs.list(FOLDERS).await.map_err(store_error)? {
             let Some((folder, name)) = blob.rsplit_once('/') else { continue };
             *takeovers.entry(folder.to_owned()).or_default() +=

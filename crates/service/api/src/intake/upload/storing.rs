@@ -13,7 +13,7 @@ use shardproof_slicing::{Slice, Stop};
 use super::{SliceState, Upload, slot};
 use crate::intake::allowance::shrink;
 use crate::intake::packs::{Arrivals, Layout, Part, Written};
-use crate::intake::{Held, Incoming, bad_request, store_error};
+use crate::intake::{BodyPermit, Incoming, bad_request, store_error};
 
 /// So many bytes are hashed in less time than it takes to wake another thread.
 const HASHED_AT_ONCE: usize = 64 << 10;
@@ -57,7 +57,7 @@ impl Upload {
         &self,
         body: &mut Incoming,
         before: usize,
-    ) -> Result<Option<(Slice, Held)>, ApiError> {
+    ) -> Result<Option<(Slice, BodyPermit)>, ApiError> {
         let header = body.take(SliceHeader::BYTES as usize).await?;
         if header.is_empty() {
             return Ok(None);
@@ -75,7 +75,7 @@ impl Upload {
         let name = move || Slice { name: SliceName::of(chunk, witness, &bytes), bytes };
         let slice = match length as usize <= HASHED_AT_ONCE {
             true => name(),
-            false => self.leader.shop.compute(name).await.map_err(store_error)?,
+            false => self.leader.resources.compute(name).await.map_err(store_error)?,
         };
         Ok(Some((slice, memory)))
     }
@@ -98,7 +98,7 @@ impl Upload {
     }
 
     /// Gives the write that has the slice, unless that is durable already.
-    fn store(&self, slice: Slice, memory: Held) -> Result<Option<Written>, ApiError> {
+    fn store(&self, slice: Slice, memory: BodyPermit) -> Result<Option<Written>, ApiError> {
         let name = slice.name;
         self.promise(name)?;
         let is_sparse = self.volume().is_sparse();
@@ -120,7 +120,7 @@ impl Upload {
 
     /// Fills one pack, and stores it. Workers get light slices from memory, so their chunks start at once.
     async fn write(self, mut arrivals: Arrivals) -> Result<(), ApiError> {
-        let mut layout = Layout::new(Digest(self.leader.shop.host.seed()));
+        let mut layout = Layout::new(Digest(self.leader.resources.host.seed()));
         let (mut arrived, mut slices, mut counted) = (Vec::new(), Vec::new(), 0);
         while arrivals.recv_many(&mut arrived, usize::MAX).await > 0 {
             let mut chunks = BTreeSet::new();
@@ -157,7 +157,7 @@ impl Upload {
 
     async fn put_whole(&self, layout: Layout, counted: u64) -> Result<(), ApiError> {
         let (name, key) = (layout.name, keys::pack(self.id, layout.name));
-        let whole = self.leader.shop.compute(move || (layout.finish(&key), key)).await;
+        let whole = self.leader.resources.compute(move || (layout.finish(&key), key)).await;
         let (Part { bytes, slices, .. }, key) = whole.map_err(store_error)?;
         let uncounted = bytes.len() as u64 - counted;
         self.leader.count_pack(&self.tenant, self.id, uncounted, Duration::ZERO).await?;

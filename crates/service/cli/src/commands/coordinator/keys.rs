@@ -6,7 +6,7 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use shardproof_digest::Digest;
 use shardproof_protocol::Identity;
-use shardproof_store::SeenMarks;
+use shardproof_store::HighWaterMark;
 
 use super::receipt_key_file;
 
@@ -45,7 +45,7 @@ impl Keys {
     }
 
     /// Makes `seen`, which is cell 0's, refuse a backup that names other keys.
-    pub fn tell(&self, mut seen: SeenMarks) -> SeenMarks {
+    pub fn tell(&self, mut seen: HighWaterMark) -> HighWaterMark {
         if let Some(key) = &self.receipts {
             seen = seen.signing_as(key.address().to_string().as_bytes()).with_secret(&key.secret());
         }

@@ -25,9 +25,9 @@ async fn kept_witnesses_are_deleted_though_no_span_runs_and_the_bucket_takes_not
         .await;
 
     site.bucket.meddle(|request| request.starts_with("PUT").then(no_room));
-    let (hasty, witness) = (service.impatient("alice"), service.witness(4));
+    let (allow_missing, witness) = (service.impatient("alice"), service.witness(4));
     eventually("room", async || {
-        hasty.submit(service.circuit, 4, &witness, <_>::default()).await.unwrap_err();
+        allow_missing.submit(service.circuit, 4, &witness, <_>::default()).await.unwrap_err();
         blobs.folders(keys::UPLOADS).await.unwrap().len() < 4
     })
     .await;

@@ -90,8 +90,8 @@ async fn the_first_batch_is_proved_though_leftover_uploads_hold_twice_the_quota(
 
 async fn full_of_live_jobs(flags: &'static str) -> Service {
     let service = Service::start(Shape { flags, ..IDLE }).await;
-    let (hasty, mut batch) = (service.impatient("alice"), 0);
-    while hasty
+    let (allow_missing, mut batch) = (service.impatient("alice"), 0);
+    while allow_missing
         .submit(service.circuit, batch, &service.witness(batch), <_>::default())
         .await
         .is_ok()

@@ -6,7 +6,9 @@ use std::time::Duration;
 use anyhow::ensure;
 use async_trait::async_trait;
 use shardproof_protocol::Id;
-use shardproof_store::{Blobs, Deployment, Error, Metadata, Sealed, SeenMarks, StoreConfig, Term};
+use shardproof_store::{
+    Blobs, Deployment, DurableLog, Error, HighWaterMark, Metadata, StoreConfig, Term,
+};
 use tokio::sync::watch;
 
 use crate::opening::worth;
@@ -29,7 +31,7 @@ impl Moving {
         mut present: StoreConfig,
         listed: Id,
         blobs: Blobs,
-        seen: SeenMarks,
+        seen: HighWaterMark,
     ) -> ! {
         loop {
             tokio::time::sleep(LOOK_EVERY).await;
@@ -42,7 +44,7 @@ impl Moving {
                     is_ours,
                     "they are not of {listed}; restore them, or start this coordinator again"
                 );
-                Sealed::peek(&*metadata, &bucket, worth, &seen).await?;
+                DurableLog::peek(&*metadata, &bucket, worth, &seen).await?;
                 // Another's term in a metadata store that goes with the new bucket is on that bucket.
                 let is_led = match named.etcd.iter().any(|url| present.etcd.contains(url)) {
                     true => self.1.borrow().as_ref().is_some_and(|term| term.strong_count() > 0),

@@ -15,7 +15,7 @@ use super::*;
 use crate::keys::SliceRef;
 use crate::ledger::{FinishedUpload, Prior};
 use crate::records::{Statement, Stored};
-use crate::{Policy, Workshop, driver::Driver, keys, leader::Session};
+use crate::{Policy, Resources, driver::Driver, keys, leader::Session};
 
 const CIRCUIT: Digest = Digest([1; 32]);
 const COST: u64 = 1000;
@@ -65,10 +65,14 @@ struct Rig {
 }
 
 async fn elect(store: &Arc<Store>, blobs: Blobs) -> (Leader, JoinHandle<anyhow::Error>) {
-    let shop = Workshop::new(blobs.clone(), blobs, Identity::from_seed([9; 32]));
-    let driver = Driver::recover(store.scan("").await.unwrap(), shop.clone(), Policy::default());
+    let resources = Resources::new(blobs.clone(), blobs, Identity::from_seed([9; 32]));
+    let driver =
+        Driver::recover(store.scan("").await.unwrap(), resources.clone(), Policy::default());
     let (inbox, calls) = mpsc::channel(8);
-    (Leader::new(inbox, shop, 1), tokio::spawn(driver.await.unwrap().run(store.clone(), calls)))
+    (
+        Leader::new(inbox, resources, 1),
+        tokio::spawn(driver.await.unwrap().run(store.clone(), calls)),
+    )
 }
 
 impl Rig {
@@ -158,11 +162,11 @@ impl Rig {
         self.leader.confirm_term().await.unwrap();
         self.driver.abort();
         self.leader.ended().await;
-        (self.leader, self.driver) = elect(&self.store, self.leader.shop.blobs.clone()).await;
+        (self.leader, self.driver) = elect(&self.store, self.leader.resources.blobs.clone()).await;
     }
 
     async fn lose_uploads(&self) {
-        let blobs = &self.leader.shop.blobs;
+        let blobs = &self.leader.resources.blobs;
         for blob in blobs.list(keys::UPLOADS).await.unwrap() {
             blobs.put(&blob, "damaged".into()).await.unwrap();
         }
@@ -239,8 +243,8 @@ async fn lots_that_have_gone_into_their_batchs_run_are_not_paid_again() {
 async fn the_next_leader_convicts_for_a_false_lot_before_it_pays_for_that_batch() {
     let (mut rig, tab) = Rig::start().await;
     // With no memory, this leader can judge nothing.
-    let shop = rig.leader.shop.clone();
-    let _all = shop.memory.take(u64::MAX).await;
+    let resources = rig.leader.resources.clone();
+    let _all = resources.memory.take(u64::MAX).await;
     let mut sound = rig.offer(&tab, 2).await.unwrap();
     for (answer, count) in [(rig.truth(), 1), (junk(), 0)] {
         rig.answer(answer).await;
@@ -256,7 +260,8 @@ async fn the_next_leader_convicts_for_a_false_lot_before_it_pays_for_that_batch(
 #[tokio::test(start_paused = true)]
 async fn a_liar_is_convicted_and_unpaid_though_a_shard_and_all_uploads_were_damaged() {
     let (mut rig, tab) = Rig::start().await;
-    let (blobs, shard) = (rig.leader.shop.blobs.clone(), Bytes::from(rig.cut.shards[0].clone()));
+    let (blobs, shard) =
+        (rig.leader.resources.blobs.clone(), Bytes::from(rig.cut.shards[0].clone()));
     blobs.put(&keys::key(Digest::of(&shard)), "damaged".into()).await.unwrap();
     let sound = rig.offer(&tab, 2).await.unwrap();
     rig.answer(rig.truth()).await;
@@ -292,7 +297,7 @@ async fn one_bundle_is_filed_however_many_false_lots_a_worker_has_answered() {
     }
     sound.count().await;
     assert!(rig.is_convicted().await);
-    let filed = rig.leader.shop.blobs.list(keys::EVIDENCE).await.unwrap();
+    let filed = rig.leader.resources.blobs.list(keys::EVIDENCE).await.unwrap();
     assert_eq!(filed.len(), 2, "a bundle has two copies");
 }
 
@@ -300,8 +305,8 @@ async fn one_bundle_is_filed_however_many_false_lots_a_worker_has_answered() {
 async fn a_false_lot_on_record_convicts_though_nothing_of_it_is_in_the_bucket() {
     for bytes in [1, 500 << 10] {
         let (mut rig, tab) = Rig::start().await;
-        let shop = rig.leader.shop.clone();
-        let _all = shop.memory.take(u64::MAX).await;
+        let resources = rig.leader.resources.clone();
+        let _all = resources.memory.take(u64::MAX).await;
         let sound = rig.offer(&tab, 1).await.unwrap();
         rig.answer(Lot::answer(&[vec![0; bytes]])).await;
         sound.count().await;

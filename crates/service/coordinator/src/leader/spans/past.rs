@@ -95,7 +95,7 @@ impl Leader {
     }
 
     async fn is_given_up(&self, blobs: &[String]) -> Result<bool> {
-        let all = given_up(&self.shop.blobs).await.map_err(unavailable)?;
+        let all = given_up(&self.resources.blobs).await.map_err(unavailable)?;
         let found = blobs.iter().find(|&blob| all.contains(blob));
         Ok(found.inspect(|it| tracing::warn!("spans pass over {it}, which was given up")).is_some())
     }
@@ -200,7 +200,7 @@ impl Leader {
         span: Statement,
         public: &[Fr],
     ) -> Result<Vec<Digest>> {
-        let gone = given_up(&self.shop.blobs).await.map_err(unavailable)?;
+        let gone = given_up(&self.resources.blobs).await.map_err(unavailable)?;
         let lineage = self.peek_ledger(tenant, |l, t| Ok(l.lineage(t))).await?;
         let is_gone = |it: &u64| gone.contains(&format!("archive/{}", lineage.key(tenant, *it)));
         let lost = 1 + (first + 1..).take_while(is_gone).count();

@@ -51,7 +51,7 @@ impl Leader {
             let count = if reading.is_stuck { 1 } else { JOBS_AT_ONCE };
             let batches = reading.next..reading.end.min(reading.next + count);
             let records = Vec::from_iter(batches.map(|batch| key::job(tenant, batch)));
-            let jobs = join_all(records.iter().map(|it| self.shop.archive.glance(it))).await;
+            let jobs = join_all(records.iter().map(|it| self.resources.archive.glance(it))).await;
             // A restore may write an old job in the new format, so one does not show the end.
             let oldest = jobs.iter().flatten().map(|(format, _)| *format).min();
             let are_listed = !reading.is_stuck && oldest >= Some(LISTED_SINCE);
@@ -71,7 +71,7 @@ impl Leader {
                         }
                     }
                     Err(error) => {
-                        let gone = gone.get_or_init(|| given_up(&self.shop.blobs)).await;
+                        let gone = gone.get_or_init(|| given_up(&self.resources.blobs)).await;
                         if !gone.as_ref().is_ok_and(|it| it.contains(&format!("archive/{record}")))
                         {
                             if !std::mem::replace(&mut reading.is_stuck, true) {

@@ -11,9 +11,9 @@ use shardproof_store::{Blobs, Error};
 use super::{Leader, Result, unavailable};
 use crate::keys::{self, SliceRef};
 use crate::records::{Cause, Manifest, Statement, Stored};
-use crate::setback::Setback;
 use crate::spec::JobInputs;
 use crate::storing::StoredValue;
+use crate::task_error::TaskError;
 
 impl Leader {
     /// The batch's inputs and those of its blobs that are unreadable, if it is live and there are any.
@@ -22,7 +22,7 @@ impl Leader {
         tenant: &str,
         batch: u64,
     ) -> Result<Option<(JobInputs, Vec<String>)>> {
-        let all = self.shop.blobs.unreadable();
+        let all = self.resources.blobs.unreadable();
         if all.is_empty() {
             return Ok(None);
         }
@@ -61,7 +61,7 @@ impl Leader {
             && let Some(job) =
                 self.peek_ledger(tenant, move |l, t| Ok(l.inputs_of(t, batch))).await?
             && job.statement == statement
-            && self.shop.blobs.is_given_up(&keys::upload(job.upload)).await
+            && self.resources.blobs.is_given_up(&keys::upload(job.upload)).await
         {
             let failure = Cause::WitnessLost.with("a restore gave up its witness; submit it again");
             self.call(move |core| core.ledger(|ledger| ledger.fail(job.run, failure)))
@@ -83,7 +83,7 @@ impl Leader {
         let Some(own) = self.manifest_in(&job.manifest).await? else {
             return self.make_way(job).await;
         };
-        let (blobs, mut sources) = (&self.shop.blobs, BTreeMap::new());
+        let (blobs, mut sources) = (&self.resources.blobs, BTreeMap::new());
         for batch in latest.batches.first..=latest.batches.last {
             if let Some(part) = self.peek_ledger(tenant, move |l, t| Ok(l.ready(t, batch))).await?
                 && let Some(Manifest { slices, .. }) = self.manifest_in(&part.manifest).await?
@@ -111,7 +111,7 @@ impl Leader {
 
     /// `None` if it is lost or unreadable.
     async fn manifest_in(&self, stored: &Stored) -> Result<Option<Manifest>> {
-        match stored.salvage(&self.shop.blobs).await {
+        match stored.salvage(&self.resources.blobs).await {
             Err(Error::Unreadable(_)) => Ok(None),
             read => read.map_err(unavailable),
         }
@@ -124,7 +124,7 @@ impl Leader {
         from: Id,
         sent: &Manifest,
     ) -> Result<()> {
-        let (blobs, folder) = (&self.shop.blobs, keys::upload(job.upload));
+        let (blobs, folder) = (&self.resources.blobs, keys::upload(job.upload));
         if Stored::name(&folder, sent).0 == job.manifest {
             Stored::save(blobs, &folder, sent).await.map_err(unavailable)?;
         }
@@ -145,12 +145,12 @@ impl Leader {
     /// those that were sent. The manifest is deleted, so that the run's audit turns to them too.
     async fn make_way(&self, JobInputs { run, manifest, .. }: JobInputs) -> Result<()> {
         let names = manifest.blobs();
-        let failure = Setback::lost(format!("{} cannot be read", names.join(" and "))).failure();
+        let failure = TaskError::lost(format!("{} cannot be read", names.join(" and "))).failure();
         self.call(move |core| core.ledger(|ledger| ledger.fail(run, failure)))
             .await
             .provisional()?;
         for name in names {
-            self.shop.blobs.delete(&name).await.map_err(unavailable)?;
+            self.resources.blobs.delete(&name).await.map_err(unavailable)?;
         }
         Ok(())
     }

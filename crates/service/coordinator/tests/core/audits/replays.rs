@@ -4,7 +4,7 @@ use shardproof_circuit::generate::Kind;
 use shardproof_coordinator::{
     Policy, keys,
     proving::{Rules, Task, Work},
-    setback::Setback,
+    task_error::TaskError,
     time::{MILLISECOND, SECOND},
 };
 use shardproof_digest::Digest;
@@ -45,14 +45,15 @@ async fn take_turn(service: &mut Service) -> String {
     assert_eq!(service.tasks.len(), 1, "turns go one at a time");
     let task = service.tasks.pop_front().unwrap();
     let Work::Audit(audit) = &task.work else { unreachable!() };
-    let (tenant, done) = (audit.journal.record.tenant.clone(), service.shop.perform(&task).await);
+    let (tenant, done) =
+        (audit.journal.record.tenant.clone(), service.resources.perform(&task).await);
     service.core.proving(|it| it.finished(task, done));
     service.run(20 * MILLISECOND, only_wires).await;
     tenant
 }
 
 async fn lose_slice(service: &Service, chunk: u32) {
-    let (blobs, name) = (&service.shop.blobs, Digest::of(&service.cut.slices[chunk as usize]));
+    let (blobs, name) = (&service.resources.blobs, Digest::of(&service.cut.slices[chunk as usize]));
     for blob in blobs.list(keys::UPLOADS).await.unwrap() {
         if blob.contains(&name.to_string()) {
             blobs.put(&blob, "damaged".into()).await.unwrap();
@@ -124,10 +125,10 @@ async fn a_lie_is_found_though_the_replies_that_its_challenges_follow_from_were_
     };
     service.run(SECOND, script).await;
     assert!(service.asked.iter().any(|it| (it.1, it.2) == ("table", 100)));
-    let journal = service.shop.blobs.list(keys::JOURNALS).await.unwrap();
+    let journal = service.resources.blobs.list(keys::JOURNALS).await.unwrap();
     assert_eq!((journal.is_empty(), service.faulty()), (false, 0));
     for blob in journal {
-        service.shop.blobs.put(&blob, "damaged".into()).await.unwrap();
+        service.resources.blobs.put(&blob, "damaged".into()).await.unwrap();
     }
     service.cancel().await;
     assert_eq!(service.faulty(), 1);
@@ -153,7 +154,7 @@ async fn a_turn_that_fails_is_taken_again() {
     let mut service = cancelled(only_wires).await;
     let task = service.tasks.pop_front().unwrap();
     service.holds = |_| false;
-    service.core.proving(|it| it.finished(task, Err(Setback::Passing("the test's".into()))));
+    service.core.proving(|it| it.finished(task, Err(TaskError::Transient("the test's".into()))));
     service.run(11 * SECOND, truth).await;
     assert_eq!(paid_lines(&mut service).await, CHUNKS as usize);
 }

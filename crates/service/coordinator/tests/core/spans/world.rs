@@ -13,7 +13,7 @@ use shardproof_coordinator::{
     ledger::{self, Archived, Begun, FinishedUpload, Former, Ledger, Limits, Prior, Unread},
     proofs::Proved,
     records::{
-        Beginning, Cause, Effort, FloorRecord, GenerationRecord, JobRecord, Place, Shelved,
+        BatchContents, Beginning, Cause, Effort, FloorRecord, GenerationRecord, JobRecord, Place,
         SpanPlan, Stage, Statement, Stored, UploadRecord, decode, encode, key, put,
     },
     spec::RunSpec,
@@ -344,8 +344,8 @@ impl World {
         let mut records = self.ledger.generation_records(TENANT, last);
         self.ledger.generations_archived(TENANT, last);
         self.ledger.circuits_archived(TENANT, &[CIRCUIT]);
-        let withdrawn = self.ledger.due_shelves().find_map(|due| match due.shelved {
-            Shelved::Withdrawn { tenant: own, places, .. } if own == tenant => Some(places),
+        let withdrawn = self.ledger.due_shelves().find_map(|due| match due.contents {
+            BatchContents::Withdrawn { tenant: own, places, .. } if own == tenant => Some(places),
             _ => None,
         });
         if let Some(places) = withdrawn {

@@ -1,17 +1,17 @@
 //! Metadata in etcd, and the election.
 //!
-//! The leader rewrites a pulse key several times a second. A candidate that has watched the pulse
+//! The leader rewrites a heartbeat key several times a second. A candidate that has watched the heartbeat
 //! stand still takes over, in a transaction that fails if it has moved after all. Time decides
 //! only when to try: what keeps an old leader out is that its transactions compare keys that the
 //! takeover has replaced.
 
 mod client;
+mod failure_detector;
 mod notices;
 mod raft_index;
 mod release;
 mod steering;
 mod term;
-mod vigil;
 mod wire;
 
 use std::sync::Arc;
@@ -24,15 +24,15 @@ use tokio::time::sleep;
 use super::{HEIR, Metadata, Term};
 use crate::{Error, StoreConfig};
 use client::Client;
+use failure_detector::{FailureDetector, accepts};
 use term::{EtcdTerm, Revision};
-use vigil::{Vigil, accepts};
 use wire::{Compare, Op, Txn};
 
 /// One cell's keys.
 struct Keys {
     /// Holds a [`Claim::badge`], written once a term. The revision of that write is the epoch.
     leader: String,
-    pulse: String,
+    heartbeat: String,
     /// Holds a [`Claim::fence`], which every commit advances.
     fence: String,
     /// Holds a [`raft_index`], written once a term.
@@ -44,10 +44,10 @@ struct Keys {
 
 impl Keys {
     fn under(prefix: &str) -> Self {
-        let [leader, pulse, fence, raft_index, objection, records, notices] =
+        let [leader, heartbeat, fence, raft_index, objection, records, notices] =
             ["leader", "pulse", "fence", "raft-index", "objection", "records/", "notices/"]
                 .map(|name| format!("shardproof/{prefix}{name}"));
-        Self { leader, pulse, fence, raft_index, objection, records, notices }
+        Self { leader, heartbeat, fence, raft_index, objection, records, notices }
     }
 
     fn notice(&self, name: &str) -> String {
@@ -105,14 +105,18 @@ impl Etcd {
 
     /// The epoch, if the claim has won. Winning is always learnt by reading, since the answer to
     /// a takeover may be lost.
-    async fn campaign(&self, claim: &Claim, vigil: &mut Vigil) -> Result<Option<u64>, Error> {
+    async fn campaign(
+        &self,
+        claim: &Claim,
+        failure_detector: &mut FailureDetector,
+    ) -> Result<Option<u64>, Error> {
         let heir = self.keys.notice(HEIR);
         let look = Txn {
-            then: vec![Op::get(&self.keys.leader), Op::get(&self.keys.pulse), Op::get(&heir)],
+            then: vec![Op::get(&self.keys.leader), Op::get(&self.keys.heartbeat), Op::get(&heir)],
             ..Txn::default()
         };
         let seen = self.client.txn(look).await?;
-        let pulse = seen.found(1).map_or(0, |pulse| pulse.written_at);
+        let heartbeat = seen.found(1).map_or(0, |heartbeat| heartbeat.written_at);
         let deference = match seen.found(2) {
             Some(heir) if heir.value == claim.advertise.as_bytes() => Duration::ZERO,
             Some(_) => *self.deference.borrow() + HEAD_START,
@@ -123,19 +127,22 @@ impl Etcd {
                 return Ok(Some(leader.written_at as u64));
             }
             Some(leader) => {
-                let (still, url) =
-                    (vigil.observe(pulse), advertised(&leader.value).unwrap_or_default());
-                still >= vigil.patience(leader.written_at, accepts(&url)).await + deference
+                let (still, url) = (
+                    failure_detector.observe(heartbeat),
+                    advertised(&leader.value).unwrap_or_default(),
+                );
+                still
+                    >= failure_detector.patience(leader.written_at, accepts(&url)).await + deference
             }
-            // A vacancy is timed from when it is first seen, and not from the last pulse.
-            None => vigil.observe(!pulse) >= deference,
+            // A vacancy is timed from when it is first seen, and not from the last heartbeat.
+            None => failure_detector.observe(!heartbeat) >= deference,
         };
         if is_due {
-            let when = vec![Compare::written_at(&self.keys.pulse, pulse)];
+            let when = vec![Compare::written_at(&self.keys.heartbeat, heartbeat)];
             let then = vec![
                 Op::put(&self.keys.leader, claim.badge()),
                 Op::put(&self.keys.fence, claim.fence(0)),
-                Op::put(&self.keys.pulse, Vec::new()),
+                Op::put(&self.keys.heartbeat, Vec::new()),
                 Op::delete(&heir),
             ];
             self.client.txn(Txn { when, then, ..Txn::default() }).await?;
@@ -150,10 +157,10 @@ impl Etcd {
 impl Metadata for Etcd {
     async fn lead(&self, advertise: &str) -> Result<Arc<dyn Term>, Error> {
         let claim = Claim { nonce: rand::random(), advertise: advertise.to_owned() };
-        let mut vigil = Vigil::new();
+        let mut failure_detector = FailureDetector::new();
         let mut has_made_room = false;
         loop {
-            match self.campaign(&claim, &mut vigil).await {
+            match self.campaign(&claim, &mut failure_detector).await {
                 Ok(Some(epoch)) => return Ok(EtcdTerm::begin(self, claim, epoch)),
                 Ok(None) => {}
                 Err(error @ Error::Unavailable(_)) => tracing::warn!(%error, "waiting for etcd"),

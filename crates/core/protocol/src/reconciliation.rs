@@ -9,7 +9,7 @@ use crate::chain::Chain;
 use crate::{Address, Id, JobName, Measure, Payslip, Promised, Settled, Shortfall, SignedReceipt};
 
 /// A market's receipts, paid claims and verdicts, held against some workers' notes.
-pub struct Hearing {
+pub struct Reconciliation {
     /// By run and worker.
     cases: BTreeMap<Id, BTreeMap<Address, Case>>,
     chain: Chain,
@@ -78,7 +78,7 @@ pub struct Owed {
     pub lost: bool,
 }
 
-impl Hearing {
+impl Reconciliation {
     /// `promises` are as [`Promised::gather`] gives them.
     pub fn new(promises: BTreeMap<(Address, Id), Promised>) -> Self {
         let mut cases = BTreeMap::<_, BTreeMap<_, _>>::new();
@@ -224,15 +224,15 @@ mod tests {
             Note { worker, job, says: Says::Payslip(Payslip::of(it, worker)), terms: None }
         });
         for paid in [&[&unchecked, &late, &again][..], &[&unchecked, &again], &[&again]] {
-            let mut hearing = Hearing::new(Promised::gather(&notes));
+            let mut reconciliation = Reconciliation::new(Promised::gather(&notes));
             for &receipt in paid {
-                hearing.add_receipt(&SignedReceipt::sign(
+                reconciliation.add_receipt(&SignedReceipt::sign(
                     &Identity::from_seed([1; 32]),
                     receipt.clone(),
                 ));
             }
             let owed: u64 =
-                hearing.decide(Measure::Earned).0.iter().map(|it| it.shortfall.cost).sum();
+                reconciliation.decide(Measure::Earned).0.iter().map(|it| it.shortfall.cost).sum();
             assert_eq!(owed, if paid.len() == 2 { 10 } else { 0 });
         }
     }
@@ -255,9 +255,9 @@ mod tests {
                     let job = JobName { tenant: String::new(), batch: 0, run };
                     Note { worker, job, says, terms: terms.clone() }
                 });
-            let mut hearing = Hearing::new(Promised::gather(&notes));
-            hearing.add_receipt(&SignedReceipt::sign(&Identity::from_seed([1; 32]), other));
-            !hearing.decide(Measure::Earned).0.is_empty()
+            let mut reconciliation = Reconciliation::new(Promised::gather(&notes));
+            reconciliation.add_receipt(&SignedReceipt::sign(&Identity::from_seed([1; 32]), other));
+            !reconciliation.decide(Measure::Earned).0.is_empty()
         };
         assert_eq!([Credit::Used, Credit::Forfeited].map(is_owed), [true, false]);
     }
@@ -273,12 +273,16 @@ mod tests {
         let note =
             Note { worker, job, says: Says::Payslip(Payslip::of(&second, worker)), terms: None };
         let owed = |counted, settled: Option<Settled>| {
-            let mut hearing = Hearing::new(Promised::gather([&note]));
-            hearing
+            let mut reconciliation = Reconciliation::new(Promised::gather([&note]));
+            reconciliation
                 .add_receipt(&SignedReceipt::sign(&Identity::from_seed([1; 32]), second.clone()));
-            hearing.add_counted(worker, run, counted);
-            settled.into_iter().for_each(|claim| hearing.add_settled(claim));
-            hearing.decide(Measure::Earned).0.first().map(|it| (it.shortfall.cost, it.beyond))
+            reconciliation.add_counted(worker, run, counted);
+            settled.into_iter().for_each(|claim| reconciliation.add_settled(claim));
+            reconciliation
+                .decide(Measure::Earned)
+                .0
+                .first()
+                .map(|it| (it.shortfall.cost, it.beyond))
         };
         assert_eq!(
             [Some(0), Some(3), Some(10), None].map(|counted| owed(counted, None)),

@@ -16,7 +16,7 @@ use crate::{
 };
 
 #[derive(Default)]
-pub struct Census {
+pub struct FleetStats {
     /// Those whom placement may use: the proven, those on probation, and then the other strangers in
     /// the order of their turns. Each comes with the capacity of the pool up to it.
     pool: Vec<(Address, Capacity)>,
@@ -47,7 +47,7 @@ pub struct Capacity {
     pub threads: u64,
 }
 
-impl Census {
+impl FleetStats {
     /// Identities are free, so a run of so many chunks considers only some of the strangers: half
     /// as many as are known, or as many as it needs.
     pub fn pool_size(&self, chunks: usize) -> usize {
@@ -76,26 +76,28 @@ impl Worker {
 impl Fleet {
     /// Those whom placement considers for a run of so many chunks.
     pub fn pool(&self, chunks: usize) -> impl Iterator<Item = Address> {
-        self.census.pool[..self.census.pool_size(chunks)].iter().map(|(worker, _)| *worker)
+        self.fleet_stats.pool[..self.fleet_stats.pool_size(chunks)]
+            .iter()
+            .map(|(worker, _)| *worker)
     }
 
     pub fn draw_from_pool(&self, chunks: usize, lot: u64) -> impl Iterator<Item = Address> {
-        shuffled(self.census.pool_size(chunks), lot).map(|at| self.census.pool[at].0)
+        shuffled(self.fleet_stats.pool_size(chunks), lot).map(|at| self.fleet_stats.pool[at].0)
     }
 
     /// The strangers who are not on probation, from the one who has waited longest.
     pub fn line(&self) -> impl Iterator<Item = Address> {
-        self.census.pool[self.census.known..].iter().map(|(worker, _)| *worker)
+        self.fleet_stats.pool[self.fleet_stats.known..].iter().map(|(worker, _)| *worker)
     }
 
     /// The same, after those who are.
     pub fn whole_line(&self) -> impl Iterator<Item = Address> {
-        self.census.pool[self.census.proven..].iter().map(|(worker, _)| *worker)
+        self.fleet_stats.pool[self.fleet_stats.proven..].iter().map(|(worker, _)| *worker)
     }
 
     pub fn is_in_pool(&self, chunks: usize, address: &Address) -> bool {
         let place = self.usable(address).and_then(|worker| worker.place);
-        place.is_some_and(|place| place < self.census.pool_size(chunks))
+        place.is_some_and(|place| place < self.fleet_stats.pool_size(chunks))
     }
 
     /// Those of `named` who are usable and in the pool, once each and in the pool's order.
@@ -104,7 +106,7 @@ impl Fleet {
         chunks: usize,
         named: impl Iterator<Item = Address>,
     ) -> Vec<(Address, &Worker)> {
-        let size = self.census.pool_size(chunks);
+        let size = self.fleet_stats.pool_size(chunks);
         let found = named.filter_map(|address| {
             let worker = self.usable(&address)?;
             Some((worker.place.filter(|&place| place < size)?, worker))
@@ -113,21 +115,21 @@ impl Fleet {
         placed.extend(found);
         placed.sort_unstable_by_key(|(place, _)| *place);
         placed.dedup_by_key(|(place, _)| *place);
-        placed.into_iter().map(|(place, worker)| (self.census.pool[place].0, worker)).collect()
+        placed.into_iter().map(|(place, worker)| (self.fleet_stats.pool[place].0, worker)).collect()
     }
 }
 
 impl Scheduler {
     /// Workers whom placement does not use, however many, make only the census itself rarer.
     pub(crate) fn watch_fleet(&mut self) {
-        if self.now >= self.fleet.census.expires {
-            self.take_census();
-        } else if self.now >= self.fleet.census.next {
+        if self.now >= self.fleet.fleet_stats.expires {
+            self.take_fleet_stats();
+        } else if self.now >= self.fleet.fleet_stats.next {
             self.count_idle();
         }
     }
 
-    pub(crate) fn take_census(&mut self) {
+    pub(crate) fn take_fleet_stats(&mut self) {
         let (now, fleet) = (self.now, &mut self.fleet);
         self.work += fleet.workers.len() as u64;
         let is_any_heard = fleet.all_usable().any(|(_, worker)| worker.is_heard(now));
@@ -146,14 +148,14 @@ impl Scheduler {
         }
         order.sort_unstable();
 
-        let census = &mut fleet.census;
-        census.proven = order.partition_point(|(is_stranger, ..)| !is_stranger);
-        census.known = order.partition_point(|(_, is_in_line, ..)| !is_in_line);
-        let median = order[..census.proven].get(census.proven / 2);
-        census.seniority = median.map_or(0, |it| fleet.standing.proofs.saturating_sub(it.2));
-        census.pool.clear();
-        census.has_missed_some = false;
-        let counted = if census.proven > 0 { census.proven } else { order.len() };
+        let fleet_stats = &mut fleet.fleet_stats;
+        fleet_stats.proven = order.partition_point(|(is_stranger, ..)| !is_stranger);
+        fleet_stats.known = order.partition_point(|(_, is_in_line, ..)| !is_in_line);
+        let median = order[..fleet_stats.proven].get(fleet_stats.proven / 2);
+        fleet_stats.seniority = median.map_or(0, |it| fleet.standing.proofs.saturating_sub(it.2));
+        fleet_stats.pool.clear();
+        fleet_stats.has_missed_some = false;
+        let counted = if fleet_stats.proven > 0 { fleet_stats.proven } else { order.len() };
         let (mut sum, mut idle, mut threads) = (Capacity::default(), 0, Vec::new());
         for (place, (.., address, at)) in order.into_iter().enumerate() {
             let worker = &mut fleet.workers[at];
@@ -162,21 +164,21 @@ impl Scheduler {
             sum.threads += u64::from(worker.threads);
             threads.extend((place < counted).then_some(worker.threads));
             idle += usize::from(place < counted && worker.has_run_dry(now));
-            census.pool.push((address, sum));
+            fleet_stats.pool.push((address, sum));
         }
         if counted > 0 {
-            census.usual_threads = (*threads.select_nth_unstable((counted - 1) / 2).1).into();
+            fleet_stats.usual_threads = (*threads.select_nth_unstable((counted - 1) / 2).1).into();
         }
-        census.expires = now + period(fleet.workers.len());
-        if now >= census.next_clearing {
+        fleet_stats.expires = now + period(fleet.workers.len());
+        if now >= fleet_stats.next_clearing {
             fleet.gone.retain(|_, worker| now < worker.heard + RETENTION);
-            census.next_clearing = now + RETENTION / 100;
+            fleet_stats.next_clearing = now + RETENTION / 100;
         }
         self.note_idle(idle, counted);
     }
 
     fn count_idle(&mut self) {
-        let Census { pool, proven, .. } = &self.fleet.census;
+        let FleetStats { pool, proven, .. } = &self.fleet.fleet_stats;
         let counted = if *proven > 0 { &pool[..*proven] } else { pool };
         let workers = counted.iter().filter_map(|(address, _)| self.fleet.usable(address));
         self.work += counted.len() as u64;
@@ -187,14 +189,15 @@ impl Scheduler {
         let (now, fleet) = (self.now, &mut self.fleet);
         let mut stretches = fleet.proven.all.iter().map(|it| fleet.workers[it].stretch(now));
         let least = stretches.try_fold(u64::MAX, |least, it| (it > 1).then(|| it.min(least)));
-        let census = &mut fleet.census;
-        census.stretch = least.filter(|_| !fleet.proven.all.is_empty()).unwrap_or(1);
-        let (time, speed) = (now - census.counted_at, census.whole().speed);
-        self.reserve.supply += (census.idle_share * speed * time as f64) as Time;
-        self.pace.note_census(time, speed, self.admission.waiting_jobs > 0);
-        (census.idle_share, census.counted_at) = (idle as f64 / counted.max(1) as f64, now);
-        let is_crowded = census.expires > now + 2 * period(counted);
-        census.next = if is_crowded { now + period(counted) } else { census.expires };
+        let fleet_stats = &mut fleet.fleet_stats;
+        fleet_stats.stretch = least.filter(|_| !fleet.proven.all.is_empty()).unwrap_or(1);
+        let (time, speed) = (now - fleet_stats.counted_at, fleet_stats.whole().speed);
+        self.reserve.supply += (fleet_stats.idle_share * speed * time as f64) as Time;
+        self.pace.note_fleet_stats(time, speed, self.admission.waiting_jobs > 0);
+        (fleet_stats.idle_share, fleet_stats.counted_at) =
+            (idle as f64 / counted.max(1) as f64, now);
+        let is_crowded = fleet_stats.expires > now + 2 * period(counted);
+        fleet_stats.next = if is_crowded { now + period(counted) } else { fleet_stats.expires };
         self.overlook_stalled_runs();
     }
 }

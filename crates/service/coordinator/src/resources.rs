@@ -14,12 +14,12 @@ use crate::{
     keys,
     memory_budget::MemoryBudget,
     panics::contain,
-    setback::Setback,
+    task_error::TaskError,
 };
 
 /// What a coordinator's tasks work with. Clones share it.
 #[derive(Clone)]
-pub struct Workshop {
+pub struct Resources {
     /// The blob store.
     pub blobs: Blobs,
     /// The same store, through a cache on the local disk.
@@ -45,7 +45,7 @@ pub struct Workshop {
     pub(crate) turn: Option<Arc<OwnedSemaphorePermit>>,
 }
 
-impl Workshop {
+impl Resources {
     /// `key_blobs` is the same store through a cache, and `identity` signs receipts.
     pub fn new(blobs: Blobs, key_blobs: Blobs, identity: Identity) -> Self {
         Self {
@@ -81,7 +81,7 @@ impl Workshop {
     pub async fn compute<T: Send + 'static>(
         &self,
         work: impl FnOnce() -> T + Send + 'static,
-    ) -> Result<T, Setback> {
+    ) -> Result<T, TaskError> {
         self.compute_for(Duration::ZERO, work).await
     }
 
@@ -90,11 +90,11 @@ impl Workshop {
         &self,
         cost: Duration,
         work: impl FnOnce() -> T + Send + 'static,
-    ) -> Result<T, Setback> {
+    ) -> Result<T, TaskError> {
         let (result, done) = tokio::sync::oneshot::channel();
         let turn = self.turn.clone();
         self.host.spawn_blocking(cost, Box::new(|| drop((result.send(contain(work)), turn))));
-        Ok(done.await.map_err(|_| Setback::Passing("the process is stopping".into()))??)
+        Ok(done.await.map_err(|_| TaskError::Transient("the process is stopping".into()))??)
     }
 
     /// A shard or a basis.

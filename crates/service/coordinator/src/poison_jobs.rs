@@ -16,7 +16,7 @@ pub async fn give_strikes(panic: &Panic, term: &dyn Term) -> anyhow::Result<()> 
     for (key, value) in term.scan(&key::run(run)).await? {
         let mut record: RunRecord = decode(&value)?;
         if record.proved.is_none() {
-            record.strikes = record.strikes.saturating_add(1);
+            record.poison_jobs = record.poison_jobs.saturating_add(1);
             term.commit(vec![put(key, &record)]).await?;
         }
     }
@@ -43,7 +43,7 @@ mod tests {
     use super::*;
     use crate::panics::{Handling, contain};
     use crate::records::{RunInputs, Statement, Stored};
-    use crate::{Node, Policy, Workshop, core::Core, host::Instruments, ledger::Prior};
+    use crate::{Node, Policy, Resources, core::Core, host::Instruments, ledger::Prior};
 
     #[derive(Debug)]
     struct Poison;
@@ -59,8 +59,8 @@ mod tests {
         let (dir, cut) = (tempfile::tempdir().unwrap(), Fixture::generated(Kind::Random, 64, 0, 6));
         const CIRCUIT: Digest = Digest([1; 32]);
         let (metadata, blobs) = StoreConfig::embedded(dir.path()).open().await.unwrap();
-        let shop = Workshop::new(blobs.clone(), blobs, Identity::from_seed([1; 32]));
-        let (node, mut policy) = (Node::new(metadata, shop), Policy::default());
+        let resources = Resources::new(blobs.clone(), blobs, Identity::from_seed([1; 32]));
+        let (node, mut policy) = (Node::new(metadata, resources), Policy::default());
         policy.rules.instruments = Some(Arc::new(Poison));
         let upload = async || {
             let leader = loop {
@@ -115,7 +115,7 @@ mod tests {
             },
             proved: (run == over).then_some(true),
             statement: Default::default(),
-            strikes: 0,
+            poison_jobs: 0,
         };
         term.commit([outer, inner, over].map(|run| put(key::run(run), &record(run))).into())
             .await
@@ -132,8 +132,9 @@ mod tests {
         for (panic, expected) in [(contain(traced), [0, 1, 0]), (contain(untraced), [0, 1, 0])] {
             give_strikes(&Result::<(), _>::unwrap_err(panic), &*term).await.unwrap();
             let runs = term.scan(key::RUNS).await.unwrap();
-            let strikes = runs.iter().map(|(_, run)| decode::<RunRecord>(run).unwrap().strikes);
-            assert_eq!(strikes.collect::<Vec<_>>(), expected);
+            let poison_jobs =
+                runs.iter().map(|(_, run)| decode::<RunRecord>(run).unwrap().poison_jobs);
+            assert_eq!(poison_jobs.collect::<Vec<_>>(), expected);
         }
     }
 }

@@ -35,8 +35,8 @@ impl Scheduler {
     /// The run is visited by then.
     pub(crate) fn wake(&mut self, id: Id, at: Time) {
         let Some(run) = self.runs.get_mut(&id).filter(|run| at < run.wake) else { return };
-        self.agenda.remove(&(run.wake, id));
-        self.agenda.insert((at, id));
+        self.timer_queue.remove(&(run.wake, id));
+        self.timer_queue.insert((at, id));
         run.wake = at;
     }
 
@@ -90,8 +90,8 @@ impl Scheduler {
     pub(crate) fn due_runs(&mut self) -> Vec<Id> {
         self.ring_alarms();
         let mut due = Vec::new();
-        while let Some(&(_, id)) = self.agenda.first().filter(|(at, _)| *at <= self.now) {
-            self.agenda.pop_first();
+        while let Some(&(_, id)) = self.timer_queue.first().filter(|(at, _)| *at <= self.now) {
+            self.timer_queue.pop_first();
             (self.runs[&id].wake, self.runs[&id].visited) = (Time::MAX, self.now);
             due.push(id);
         }

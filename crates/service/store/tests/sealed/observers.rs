@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use shardproof_store::{Error, Restoring, Sealed, SeenMarks, Term};
+use shardproof_store::{DurableLog, Error, HighWaterMark, Restoring, Term};
 
 use crate::rig::{SECRET, Stores, put, worth};
 
@@ -17,15 +17,16 @@ async fn a_coordinator_knows_stores_that_are_put_back_at_another_address() {
     }
     stores.open().await.unwrap();
     let file = stores._dir.path().join("seen");
-    let (seen, is_saved) = (SeenMarks::load(&file, "here"), async {
+    let (seen, is_saved) = (HighWaterMark::load(&file, "here"), async {
         while !file.exists() {
             tokio::time::sleep(Duration::from_millis(10)).await;
         }
     });
     tokio::select! { never = seen.keep_up(&stores.blobs, file.clone()) => never, () = is_saved => {} }
-    let moved = || SeenMarks::load(&file, "there");
-    Sealed::open(stores.raw, stores.blobs, worth, 1, moved()).await.unwrap();
-    let refusal = Sealed::open(old.raw, old.blobs, worth, 2, moved()).await.map(drop).unwrap_err();
+    let moved = || HighWaterMark::load(&file, "there");
+    DurableLog::open(stores.raw, stores.blobs, worth, 1, moved()).await.unwrap();
+    let refusal =
+        DurableLog::open(old.raw, old.blobs, worth, 2, moved()).await.map(drop).unwrap_err();
     assert!(refusal.to_string().contains("both stores have been put back"), "{refusal}");
 }
 
@@ -42,11 +43,11 @@ async fn witnesses_know_stores_from_before_a_restore_unless_that_may_have_been_a
         let term = stores.open_with(stores.newcomer("first")).await.unwrap();
         term.commit(vec![put("job/0", "value")]).await.unwrap();
         let old = [stores.copy().await, stores.copy().await];
-        let (token, file) = stores.witnesses_of_a_restore(restored_at).await;
+        let (token, file) = stores.observers_of_a_restore(restored_at).await;
 
         let term = old[0].open_with(old[0].newcomer(back_at)).await.unwrap();
         let by_worker = term.hear(&token, &SECRET).await.is_err();
-        let by_coordinator = old[1].open_with(SeenMarks::load(&file, back_at)).await.is_err();
+        let by_coordinator = old[1].open_with(HighWaterMark::load(&file, back_at)).await.is_err();
         assert_eq!([by_worker, by_coordinator], [is_known; 2], "{restored_at}, {back_at}");
     }
 }
@@ -64,11 +65,11 @@ async fn witnesses_know_stores_that_a_restore_has_replaced_at_their_own_address(
     restoring.check_purpose(false).unwrap();
     restoring.fence(Duration::ZERO).await.unwrap();
     restoring.finish(Vec::new()).await.unwrap();
-    let (token, file) = present.witnesses_at("second").await;
+    let (token, file) = present.observers_at("second").await;
 
     let term = former.open_with(former.newcomer("first")).await.unwrap();
     let by_worker = term.hear(&token, &SECRET).await.is_err();
-    let by_coordinator = former.open_with(SeenMarks::load(&file, "first")).await.is_err();
+    let by_coordinator = former.open_with(HighWaterMark::load(&file, "first")).await.is_err();
     assert!(by_worker && by_coordinator, "the former stores serve again");
 }
 
@@ -84,18 +85,21 @@ async fn they_do_at_any_address_if_the_restore_was_told_to_replace_them() {
             former.restore_at("first", |_| {}).await;
         }
         present.restore_at("second", Restoring::replace_former_stores).await;
-        let (token, file) = present.witnesses_at("second").await;
+        let (token, file) = present.observers_at("second").await;
         for address in ["first", "third", "fourth"] {
             former.open_with(former.newcomer(address)).await.unwrap();
             let old = [former.copy().await, former.copy().await];
             let term = old[0].open_with(old[0].newcomer(address)).await.unwrap();
             assert!(term.hear(&token, &SECRET).await.is_err(), "{address}");
-            assert!(old[1].open_with(SeenMarks::load(&file, address)).await.is_err(), "{address}");
+            assert!(
+                old[1].open_with(HighWaterMark::load(&file, address)).await.is_err(),
+                "{address}"
+            );
         }
         // A later rehearsal is still one.
         let rehearsal = present.copy().await;
-        let (token, file) = rehearsal.witnesses_of_a_restore("spare").await;
-        let term = present.open_with(SeenMarks::load(&file, "second")).await.unwrap();
+        let (token, file) = rehearsal.observers_of_a_restore("spare").await;
+        let term = present.open_with(HighWaterMark::load(&file, "second")).await.unwrap();
         term.hear(&token, &SECRET).await.unwrap();
     }
 }
@@ -121,8 +125,8 @@ async fn a_restore_that_replaces_the_former_stores_still_hears_witnesses_of_an_o
         let here = if was_a_spare { "second" } else { "first" };
         stores.restore_at(here, |_| {}).await;
         let old = stores.copy().await;
-        let (token, _) = stores.witnesses_at(here).await;
-        let (of_a_rehearsal, _) = stores.copy().await.witnesses_of_a_restore("spare").await;
+        let (token, _) = stores.observers_at(here).await;
+        let (of_a_rehearsal, _) = stores.copy().await.observers_of_a_restore("spare").await;
 
         let restored = Stores { blobs: old.blobs.clone(), ..Stores::new().await };
         for _ in 0..2 {
@@ -146,9 +150,9 @@ async fn production_may_move_before_a_rehearsal_and_after_one_that_it_has_outliv
         term.commit(vec![put("job/0", address)]).await.unwrap();
     }
     let rehearsal = production.copy().await;
-    let (token, file) = rehearsal.witnesses_of_a_restore("spare").await;
+    let (token, file) = rehearsal.observers_of_a_restore("spare").await;
     for address in ["second", "third"] {
-        let term = production.open_with(SeenMarks::load(&file, address)).await.unwrap();
+        let term = production.open_with(HighWaterMark::load(&file, address)).await.unwrap();
         term.hear(&token, &SECRET).await.unwrap();
     }
 }
@@ -161,10 +165,10 @@ async fn a_start_on_the_empty_stores_of_a_move_raises_no_alarm_after_a_rehearsal
         let production = Stores::new().await;
         production.open_with(production.newcomer(home)).await.unwrap();
         let rehearsal = production.copy().await;
-        let (_, file) = rehearsal.witnesses_of_a_restore(spare).await;
-        production.open_with(SeenMarks::load(&file, home)).await.unwrap();
-        let file = production.file_of(SeenMarks::load(&file, home)).await;
-        let moved = || SeenMarks::load(&file, "new");
+        let (_, file) = rehearsal.observers_of_a_restore(spare).await;
+        production.open_with(HighWaterMark::load(&file, home)).await.unwrap();
+        let file = production.file_of(HighWaterMark::load(&file, home)).await;
+        let moved = || HighWaterMark::load(&file, "new");
         // Without the early start, it accepts the copy.
         production.copy().await.open_with(moved()).await.unwrap();
 

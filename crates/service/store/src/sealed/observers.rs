@@ -1,4 +1,4 @@
-//! Workers and clients as witnesses of the latest mark.
+//! Workers and clients as observers of the latest mark.
 //!
 //! Each keeps the latest *token* that it was given, and shows it when it returns. A token names a
 //! mark that was stored and confirmed, so stores that lack it in [their past](super::past) have been
@@ -7,8 +7,8 @@
 //!
 //! A second part names [the service](super::service).
 
-use super::marks::Mark;
-use super::{Deployment, Sealed};
+use super::marks::LogSegment;
+use super::{Deployment, DurableLog};
 use crate::Error;
 
 const BEHIND: &str = "a worker or a client has seen later marks than the stores hold, so both \
@@ -18,9 +18,9 @@ const BEHIND: &str = "a worker or a client has seen later marks than the stores 
 /// The digits of a token's first part.
 pub(super) const FIRST_PART: usize = 96;
 
-impl Sealed {
+impl DurableLog {
     /// Whether the service may have been down just before this term, for all that this process knows.
-    /// Both stores could then have been put back, and witnesses should be heard first.
+    /// Both stores could then have been put back, and observers should be heard first.
     pub fn is_cold(&self) -> bool {
         self.is_cold
     }
@@ -49,7 +49,7 @@ impl Sealed {
     pub async fn hear(&self, token: &str, secret: &[u8; 32]) -> Result<(), Error> {
         let parse = || {
             let number = u64::from_str_radix(token.get(16..32)?, 16).ok()?;
-            Some(Mark { number, nonce: u128::from_str_radix(token.get(32..64)?, 16).ok()? })
+            Some(LogSegment { number, nonce: u128::from_str_radix(token.get(32..64)?, 16).ok()? })
         };
         let Some(mark) = parse().filter(|&mark| !self.past.explains(mark)) else { return Ok(()) };
         let (origin, first) = (token.get(..16).unwrap_or_default(), token.get(..FIRST_PART));
@@ -61,8 +61,8 @@ impl Sealed {
         if self.keys(secret).iter().any(is_ours) { self.stop(BEHIND, mark).await } else { Ok(()) }
     }
 
-    /// Raises the alarm, since a witness has seen a `mark` that these stores lack. It always fails.
-    pub(super) async fn stop(&self, why: &str, mark: Mark) -> Result<(), Error> {
+    /// Raises the alarm, since an observer has seen a `mark` that these stores lack. It always fails.
+    pub(super) async fn stop(&self, why: &str, mark: LogSegment) -> Result<(), Error> {
         // It is no news if it is our successor's, or a rival's.
         self.term.commit(Vec::new()).await?;
         self.check_owner().await?;
@@ -80,7 +80,12 @@ impl Sealed {
 
     /// 16 digits that tell its origin, and then the number, the nonce and the MAC. So of two tokens
     /// that begin alike, the greater is the later.
-    fn token_of(&self, origin: &str, Mark { number, nonce }: Mark, key: &[u8; 32]) -> String {
+    fn token_of(
+        &self,
+        origin: &str,
+        LogSegment { number, nonce }: LogSegment,
+        key: &[u8; 32],
+    ) -> String {
         let body = format!("{origin}{number:016x}{nonce:032x}");
         format!("{body}{}", &mac(self.deployment(), body.as_bytes(), key)[..32])
     }

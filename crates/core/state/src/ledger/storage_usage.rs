@@ -20,7 +20,7 @@ const FOLDERS_PER_TENANT: usize = 1 << 15;
 
 /// Of one tenant.
 #[derive(Default)]
-pub struct Litter {
+pub struct StorageUsage {
     folders: BTreeMap<Id, Folder>,
     /// Of all its folders.
     bytes: u64,
@@ -39,7 +39,7 @@ struct Folder {
     is_proved: bool,
 }
 
-impl Litter {
+impl StorageUsage {
     /// Whether its folders but `own` are too many, or too large.
     fn is_beyond(&self, most: u64, own: Folder) -> bool {
         self.bytes - own.bytes > most
@@ -56,8 +56,8 @@ impl Ledger {
     }
 
     fn is_littered_by(&self, tenant: &str, counts: impl Fn(&Id, &Folder) -> bool) -> bool {
-        let mut part = Litter::default();
-        let all = self.litter.get(owner_of(tenant)).into_iter().flat_map(|it| &it.folders);
+        let mut part = StorageUsage::default();
+        let all = self.storage_usage.get(owner_of(tenant)).into_iter().flat_map(|it| &it.folders);
         for (&id, &folder) in all.filter(|(id, folder)| counts(id, folder)) {
             (part.bytes, part.blobs) = (part.bytes + folder.bytes, part.blobs + folder.blobs);
             part.folders.insert(id, folder);
@@ -91,8 +91,8 @@ impl Ledger {
     pub fn count_part(&mut self, tenant: &str, upload: Id, bytes: u64) -> Result<(), ApiError> {
         let largest = self.witness_bytes(tenant, self.upload(tenant, upload)?.statement);
         // The folder has at least this pack.
-        let litter = self.litter.get(owner_of(tenant));
-        let blobs = u64::from(litter.is_none_or(|it| !it.folders.contains_key(&upload)));
+        let storage_usage = self.storage_usage.get(owner_of(tenant));
+        let blobs = u64::from(storage_usage.is_none_or(|it| !it.folders.contains_key(&upload)));
         self.count(tenant, upload, (blobs, bytes), largest, 0)
     }
 
@@ -117,35 +117,39 @@ impl Ledger {
         url_life: Time,
     ) -> Result<(), ApiError> {
         let (most, now) = (QUOTAS * self.quota(), self.now);
-        let litter = self.litter.entry(owner_of(tenant).into()).or_default();
-        let own = litter.folders.get(&upload).copied().unwrap_or_default();
+        let storage_usage = self.storage_usage.entry(owner_of(tenant).into()).or_default();
+        let own = storage_usage.folders.get(&upload).copied().unwrap_or_default();
         let granted = own.granted + if url_life > 0 { bytes } else { 0 };
-        if granted > largest || litter.is_beyond(most, own) && !self.may_pass_litter(tenant, upload)
+        if granted > largest
+            || storage_usage.is_beyond(most, own) && !self.may_pass_litter(tenant, upload)
         {
             let message =
                 "too many of the tenant's earlier uploads have yet to end or to be deleted";
             return Err(ApiError::new(ErrorCode::QueueFull, message).retry_after(1000));
         }
-        let litter = self.litter.entry(owner_of(tenant).into()).or_default();
+        let storage_usage = self.storage_usage.entry(owner_of(tenant).into()).or_default();
         // We store each slice once, however often a write that fails is repeated.
         let bytes = bytes.min((largest + granted).saturating_sub(own.bytes));
-        (litter.bytes, litter.blobs) = (litter.bytes + bytes, litter.blobs + blobs);
+        (storage_usage.bytes, storage_usage.blobs) =
+            (storage_usage.bytes + bytes, storage_usage.blobs + blobs);
         let granted_until = own.granted_until.max(now + url_life);
         let (bytes, blobs) = (own.bytes + bytes, own.blobs + blobs);
-        litter.folders.insert(upload, Folder { bytes, blobs, granted, granted_until, ..own });
+        storage_usage
+            .folders
+            .insert(upload, Folder { bytes, blobs, granted, granted_until, ..own });
         Ok(())
     }
 
     /// All its slices are stored, so its URLs were not only hoarded.
     pub(super) fn count_as_complete(&mut self, tenant: &str, upload: Id) {
-        let folder = self.litter.get_mut(tenant).and_then(|it| it.folders.get_mut(&upload));
+        let folder = self.storage_usage.get_mut(tenant).and_then(|it| it.folders.get_mut(&upload));
         folder.into_iter().for_each(|folder| folder.granted_until = 0);
     }
 
     pub(super) fn count_as_proved(&mut self, tenant: &str, job: &JobRecord) {
-        let litter = self.litter.get_mut(owner_of(tenant));
+        let storage_usage = self.storage_usage.get_mut(owner_of(tenant));
         if let Some(folder) =
-            litter.and_then(|it| it.folders.get_mut(&job.witness.as_ref()?.upload))
+            storage_usage.and_then(|it| it.folders.get_mut(&job.witness.as_ref()?.upload))
         {
             folder.is_proved = true;
         }
@@ -154,7 +158,7 @@ impl Ledger {
     /// Forgets the uploads that are neither in use nor `listed` in the store. Says whose the listed ones are.
     pub fn collected(&mut self, listed: &BTreeSet<Id>) -> BTreeMap<Id, String> {
         let (in_use, now, mut owners) = (self.uploads_in_use(), self.now, BTreeMap::new());
-        for (tenant, Litter { folders, bytes, blobs }) in &mut self.litter {
+        for (tenant, StorageUsage { folders, bytes, blobs }) in &mut self.storage_usage {
             let is_gone = |id: &Id, folder: &mut Folder| {
                 !listed.contains(id) && !in_use.contains(id) && folder.granted_until <= now
             };

@@ -1,6 +1,6 @@
 //! Stopping a computation that nobody wants any more, or holding it while a more urgent one runs.
 //!
-//! A [`Brake`] has threads of its own. Long loops call [`checkpoint`], as every [`Pass`](crate::Pass)
+//! A [`CancelToken`] has threads of its own. Long loops call [`checkpoint`], as every [`Pass`](crate::Pass)
 //! does, and on those threads that unwinds once the brake is pulled. So no function in between needs
 //! an error for it, and no result can depend on it: there is the whole result, or none.
 
@@ -13,12 +13,12 @@ use std::time::{Duration, Instant};
 use rayon::{ThreadPool, ThreadPoolBuildError, ThreadPoolBuilder};
 
 thread_local! {
-    static BRAKE: OnceCell<Brake> = const { OnceCell::new() };
+    static BRAKE: OnceCell<CancelToken> = const { OnceCell::new() };
 }
 
 /// Stops what runs on its threads. Clones share it.
 #[derive(Clone, Default)]
-pub struct Brake(Arc<State>);
+pub struct CancelToken(Arc<State>);
 
 #[derive(Default)]
 struct State {
@@ -31,11 +31,11 @@ struct State {
 
 struct Stopped;
 
-impl Brake {
+impl CancelToken {
     /// So many threads that obey it. What runs on them must be inside [`unless_stopped`].
     pub fn pool(&self, threads: usize) -> Result<ThreadPool, ThreadPoolBuildError> {
-        let brake = self.clone();
-        let fit = move |_| drop(BRAKE.with(|own| own.set(brake.clone())));
+        let cancel_token = self.clone();
+        let fit = move |_| drop(BRAKE.with(|own| own.set(cancel_token.clone())));
         ThreadPoolBuilder::new().num_threads(threads).start_handler(fit).build()
     }
 
@@ -80,7 +80,7 @@ impl Brake {
 /// Unwinds to [`unless_stopped`] if this thread has a brake, and that is pulled. Waits while it is held.
 #[inline]
 pub fn checkpoint() {
-    if BRAKE.with(|own| own.get().is_some_and(Brake::is_pulled_after_hold)) {
+    if BRAKE.with(|own| own.get().is_some_and(CancelToken::is_pulled_after_hold)) {
         resume_unwind(Box::new(Stopped));
     }
 }

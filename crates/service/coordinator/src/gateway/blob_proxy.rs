@@ -30,7 +30,7 @@ const BETWEEN_CHECKS: Duration = Duration::from_secs(600);
 type Outgoing = Result<pb::Piece, Status>;
 
 #[derive(Clone)]
-pub(super) struct Relay {
+pub(super) struct BlobProxy {
     blobs: Blobs,
     key_blobs: Blobs,
     budget: Arc<Semaphore>,
@@ -39,17 +39,17 @@ pub(super) struct Relay {
     checked: Arc<Mutex<BTreeMap<Digest, Instant>>>,
 }
 
-impl Relay {
+impl BlobProxy {
     pub fn new(blobs: Blobs, key_blobs: Blobs) -> Self {
         let budget = Arc::new(Semaphore::new(BUDGET_KIB as usize));
         Self { blobs, key_blobs, budget, spilled: Arc::default(), checked: Arc::default() }
     }
 
     pub fn start(&self, grant: Grant) -> mpsc::Receiver<Outgoing> {
-        let (relay, (out, pieces)) = (self.clone(), mpsc::channel(1));
+        let (blob_proxy, (out, pieces)) = (self.clone(), mpsc::channel(1));
         tokio::spawn(async move {
             let transfer = tokio::select! {
-                transfer = grant.ended.run_until_cancelled(relay.transfer(&grant, &out)) => transfer,
+                transfer = grant.ended.run_until_cancelled(blob_proxy.transfer(&grant, &out)) => transfer,
                 () = out.closed() => return,
             };
             let Some(transfer) = transfer else {
@@ -62,7 +62,7 @@ impl Relay {
                     out.send(Err(Status::unavailable("the blob store could not supply it"))).await;
             } else if grant.is_last_resort && !grant.is_slice {
                 drop(out);
-                relay.mend(&grant.source).await;
+                blob_proxy.mend(&grant.source).await;
             }
         });
         pieces
@@ -71,7 +71,7 @@ impl Relay {
     async fn transfer(&self, grant: &Grant, out: &mpsc::Sender<Outgoing>) -> anyhow::Result<()> {
         let Grant { source, is_slice, transfers, .. } = grant;
         let store = if *is_slice { &self.blobs } else { &self.key_blobs };
-        let store = store.at_most(source.bytes).impatient();
+        let store = store.at_most(source.bytes).fail_fast();
         let _slot = transfers.acquire().await;
         if source.bytes <= PIECE_BYTES {
             let data = self.read(&store, source).await?.0.to_vec();
@@ -120,7 +120,7 @@ impl Relay {
     async fn mend(&self, key: &Source) {
         if self.key_blobs.cache_bytes().is_some() && self.is_due(key.digest) {
             let _share = self.budget.acquire_many(share(key)).await;
-            if let Err(error) = self.key_blobs.impatient().mend(&key.key, key.digest).await {
+            if let Err(error) = self.key_blobs.fail_fast().mend(&key.key, key.digest).await {
                 tracing::warn!(%error, "cannot check a key in the blob store");
             }
         }
@@ -179,7 +179,7 @@ mod tests {
     use super::*;
 
     /// With a maker of grants for its one blob, each for a session of its own.
-    async fn relay_of_eight_pieces() -> (Relay, impl Fn(&CancellationToken) -> Grant) {
+    async fn proxy_of_eight_pieces() -> (BlobProxy, impl Fn(&CancellationToken) -> Grant) {
         let (blobs, blob) = (Blobs::in_memory(), vec![0; 8 * PIECE_BYTES as usize]);
         let source =
             Source { digest: Digest::of(&blob), key: "blob".into(), bytes: blob.len() as u64 };
@@ -191,20 +191,21 @@ mod tests {
             transfers: Arc::new(Semaphore::new(1)),
             ended: ended.clone(),
         };
-        (Relay::new(blobs.clone(), blobs), grant)
+        (BlobProxy::new(blobs.clone(), blobs), grant)
     }
 
     #[tokio::test]
     async fn workers_that_stop_reading_hold_none_of_the_budget_and_share_one_file() {
-        let ((relay, grant), ended) = (relay_of_eight_pieces().await, CancellationToken::new());
+        let ((blob_proxy, grant), ended) =
+            (proxy_of_eight_pieces().await, CancellationToken::new());
         let (source, mut stalled) = (grant(&ended).source, Vec::new());
         for _ in 0..12 {
-            let mut pieces = relay.start(grant(&ended));
+            let mut pieces = blob_proxy.start(grant(&ended));
             pieces.recv().await.unwrap().unwrap();
             stalled.push(pieces);
         }
-        assert_eq!(relay.budget.available_permits(), BUDGET_KIB as usize);
-        assert!(relay.spilled.lock().unwrap()[&source.digest].strong_count() >= 12);
+        assert_eq!(blob_proxy.budget.available_permits(), BUDGET_KIB as usize);
+        assert!(blob_proxy.spilled.lock().unwrap()[&source.digest].strong_count() >= 12);
         let pieces = async |from: &mut mpsc::Receiver<Outgoing>| {
             let rest = futures::stream::poll_fn(|context| from.poll_recv(context));
             1 + futures::StreamExt::count(rest).await
@@ -221,9 +222,10 @@ mod tests {
         let blobs = Blobs::in_folder(folder.path().into()).unwrap();
         blobs.put("pack", vec![1; slice.len()].into()).await.unwrap();
         blobs.hold("pack", slice.clone().into());
-        let mut grant = relay_of_eight_pieces().await.1(&CancellationToken::new());
+        let mut grant = proxy_of_eight_pieces().await.1(&CancellationToken::new());
         grant.source.key = shardproof_store::part_key("pack", 0..grant.source.bytes);
-        let (mut pieces, mut served) = (Relay::new(blobs.clone(), blobs).start(grant), Vec::new());
+        let (mut pieces, mut served) =
+            (BlobProxy::new(blobs.clone(), blobs).start(grant), Vec::new());
         while let Some(piece) = pieces.recv().await {
             served.extend(piece.unwrap().data);
         }
@@ -236,19 +238,19 @@ mod tests {
         let blobs = Blobs::in_folder(folder.path().into()).unwrap();
         blobs.put("pack", slice.clone().into()).await.unwrap();
         blobs.hold("pack", slice.into());
-        let mut source = relay_of_eight_pieces().await.1(&CancellationToken::new()).source;
+        let mut source = proxy_of_eight_pieces().await.1(&CancellationToken::new()).source;
         source.key = shardproof_store::part_key("pack", 0..source.bytes);
-        let relay = Relay::new(blobs.clone(), blobs.clone());
-        relay.open(&blobs, &source).await.unwrap();
-        assert!(relay.spilled.lock().unwrap().is_empty());
+        let blob_proxy = BlobProxy::new(blobs.clone(), blobs.clone());
+        blob_proxy.open(&blobs, &source).await.unwrap();
+        assert!(blob_proxy.spilled.lock().unwrap().is_empty());
     }
 
     #[tokio::test]
     async fn a_transfer_that_its_sessions_end_cuts_short_ends_with_an_error() {
-        let (relay, grant) = relay_of_eight_pieces().await;
+        let (blob_proxy, grant) = proxy_of_eight_pieces().await;
         for taken in [0, 3] {
             let ended = CancellationToken::new();
-            let mut pieces = relay.start(grant(&ended));
+            let mut pieces = blob_proxy.start(grant(&ended));
             for _ in 0..taken {
                 pieces.recv().await.unwrap().unwrap();
             }

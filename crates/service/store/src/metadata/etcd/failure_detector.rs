@@ -1,6 +1,6 @@
 //! When a candidate takes the leader for dead.
 //!
-//! A pulse may stand still because the leader is overloaded, so that alone is borne for seconds. But
+//! A heartbeat may stand still because the leader is overloaded, so that alone is borne for seconds. But
 //! the kernel accepts connections for an overloaded process too. A port that used to accept them,
 //! and now refuses or is silent, shows that the process or its machine is gone.
 
@@ -12,37 +12,43 @@ use tokio::time::{Instant, timeout};
 
 use super::{POLL, PULSE_EVERY, TAKE_OVER_AFTER};
 
-/// The port is tried once the pulse has stood still for so long.
+/// The port is tried once the heartbeat has stood still for so long.
 const SUSPECT_AFTER: Duration = PULSE_EVERY.saturating_mul(2);
 const KNOCK: Duration = Duration::from_millis(300);
 
 /// What a candidate has seen of the leader.
-pub(super) struct Vigil {
-    pulse: i64,
+pub(super) struct FailureDetector {
+    heartbeat: i64,
     still: Duration,
     looked: Instant,
     /// The leader's epoch, and whether its port accepted a connection when that was first seen.
     met: Option<(i64, bool)>,
-    /// Whether it has failed to since the last pulse. It is tried only once.
+    /// Whether it has failed to since the last heartbeat. It is tried only once.
     is_gone: Option<bool>,
 }
 
-impl Vigil {
+impl FailureDetector {
     pub fn new() -> Self {
-        Self { pulse: 0, still: Duration::ZERO, looked: Instant::now(), met: None, is_gone: None }
+        Self {
+            heartbeat: 0,
+            still: Duration::ZERO,
+            looked: Instant::now(),
+            met: None,
+            is_gone: None,
+        }
     }
 
-    /// For how long the pulse was seen to stand still. Time in which we could not look does not
+    /// For how long the heartbeat was seen to stand still. Time in which we could not look does not
     /// count: if etcd was electing, the leader could not write either.
-    pub fn observe(&mut self, pulse: i64) -> Duration {
+    pub fn observe(&mut self, heartbeat: i64) -> Duration {
         self.still += std::mem::replace(&mut self.looked, Instant::now()).elapsed().min(2 * POLL);
-        if std::mem::replace(&mut self.pulse, pulse) != pulse {
+        if std::mem::replace(&mut self.heartbeat, heartbeat) != heartbeat {
             (self.still, self.is_gone) = (Duration::ZERO, None);
         }
         self.still
     }
 
-    /// For how long the pulse of this epoch's leader may stand still.
+    /// For how long the heartbeat of this epoch's leader may stand still.
     pub async fn patience(&mut self, epoch: i64, accepts: impl Future<Output = bool>) -> Duration {
         match self.met.filter(|(met, _)| *met == epoch) {
             None => (self.met, self.is_gone) = (Some((epoch, accepts.await)), None),
@@ -66,15 +72,17 @@ pub(super) async fn accepts(advertise: &str) -> bool {
 mod tests {
     use super::*;
 
-    /// The milliseconds from this pulse until a takeover.
+    /// The milliseconds from this heartbeat until a takeover.
     async fn wait(
-        vigil: &mut Vigil,
-        (epoch, pulse): (i64, i64),
+        failure_detector: &mut FailureDetector,
+        (epoch, heartbeat): (i64, i64),
         [before, after]: [bool; 2],
     ) -> u128 {
         let began = Instant::now();
         let accepts = || std::future::ready(if began.elapsed().is_zero() { before } else { after });
-        while vigil.observe(pulse) < vigil.patience(epoch, accepts()).await {
+        while failure_detector.observe(heartbeat)
+            < failure_detector.patience(epoch, accepts()).await
+        {
             tokio::time::sleep(POLL).await;
         }
         began.elapsed().as_millis()
@@ -82,9 +90,13 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn only_a_port_that_has_closed_hurries_a_takeover() {
-        let vigil = &mut Vigil::new();
-        assert_eq!(wait(vigil, (1, 1), [true, false]).await, 500);
-        assert_eq!(wait(vigil, (1, 2), [true, true]).await, 2000, "it was only cut off");
-        assert_eq!(wait(vigil, (3, 3), [false, false]).await, 2000, "we never reached this one");
+        let failure_detector = &mut FailureDetector::new();
+        assert_eq!(wait(failure_detector, (1, 1), [true, false]).await, 500);
+        assert_eq!(wait(failure_detector, (1, 2), [true, true]).await, 2000, "it was only cut off");
+        assert_eq!(
+            wait(failure_detector, (3, 3), [false, false]).await,
+            2000,
+            "we never reached this one"
+        );
     }
 }

@@ -1,6 +1,6 @@
 //! Why work outside the core did not succeed, told apart by what becomes of its job.
 
-use shardproof_accountable::Mistrial;
+use shardproof_accountable::ReplayError;
 use shardproof_digest::Digest;
 use shardproof_writes::StoreFailure;
 
@@ -11,10 +11,10 @@ use crate::{
 
 /// An error of the service's own.
 #[derive(Debug, thiserror::Error)]
-pub enum Setback {
+pub enum TaskError {
     /// A store is out of reach, or the process is stopping. It is worth another try.
     #[error("{0}")]
-    Passing(String),
+    Transient(String),
     /// Something that was stored is missing or damaged. What is stored never changes, so another
     /// try would end the same way.
     #[error("{0}")]
@@ -39,15 +39,15 @@ pub struct KeyName {
     pub bytes: u64,
 }
 
-impl Setback {
+impl TaskError {
     /// For stored bytes that cannot be used.
     pub fn lost(error: impl std::fmt::Display) -> Self {
         Self::Lost(format!("{error:#}"))
     }
 
     /// Inputs are checked as they are read, and replies as they arrive, so the judge has no cause to refuse.
-    pub fn of_mistrial(mistrial: Mistrial) -> Self {
-        Self::Bug(mistrial.to_string())
+    pub fn of_replay_error(replay_error: ReplayError) -> Self {
+        Self::Bug(replay_error.to_string())
     }
 
     /// What the tenant is told of a job that ends for it.
@@ -57,7 +57,7 @@ impl Setback {
                 "the service has lost data that this job needs: {what}; register the circuit \
                  again, and submit the witness again"
             )),
-            Self::Passing(what) | Self::Unreadable(_, what) | Self::Bug(what) => Cause::Internal
+            Self::Transient(what) | Self::Unreadable(_, what) | Self::Bug(what) => Cause::Internal
                 .with(format!(
                     "a bug in the service stopped this job ({what}); tell the operator, and retry"
                 )),
@@ -65,13 +65,13 @@ impl Setback {
     }
 }
 
-impl<E: StoreFailure> From<E> for Setback {
+impl<E: StoreFailure> From<E> for TaskError {
     fn from(error: E) -> Self {
-        if error.is_loss() { Self::lost(error) } else { Self::Passing(error.to_string()) }
+        if error.is_loss() { Self::lost(error) } else { Self::Transient(error.to_string()) }
     }
 }
 
-impl From<Panic> for Setback {
+impl From<Panic> for TaskError {
     fn from(panic: Panic) -> Self {
         Self::Bug(panic.to_string())
     }

@@ -21,13 +21,13 @@ const BYTES_AN_ITEM: u64 = 256;
 /// A download is acknowledged by far less than one byte for so many.
 const BYTES_AN_ACKNOWLEDGED_BYTE: u64 = 64;
 
-pub(super) struct Toll {
+pub(super) struct RateLimiter {
     budget: Arc<Budget>,
     items: Credit,
     bytes: Credit,
 }
 
-impl Toll {
+impl RateLimiter {
     pub fn new(budget: Arc<Budget>) -> Arc<Self> {
         Arc::new(Self { budget, items: Credit::of_items(), bytes: Credit::of_bytes() })
     }
@@ -87,13 +87,13 @@ impl Toll {
 /// also counts what never becomes a report: padding, pings and frames that mean nothing.
 pub(super) struct Metered<R> {
     socket: R,
-    toll: Arc<Toll>,
+    rate_limiter: Arc<RateLimiter>,
     paying: Option<BoxFuture<'static, ()>>,
 }
 
 impl<R> Metered<R> {
-    pub fn new(socket: R, toll: Arc<Toll>) -> Self {
-        Self { socket, toll, paying: None }
+    pub fn new(socket: R, rate_limiter: Arc<RateLimiter>) -> Self {
+        Self { socket, rate_limiter, paying: None }
     }
 }
 
@@ -109,10 +109,10 @@ impl<R: AsyncRead + Unpin> AsyncRead for Metered<R> {
         }
         let before = buffer.filled().len();
         ready!(Pin::new(&mut self.socket).poll_read(context, buffer))?;
-        let owed = self.toll.bytes.spend((buffer.filled().len() - before) as u64);
+        let owed = self.rate_limiter.bytes.spend((buffer.filled().len() - before) as u64);
         if owed > 0 {
             // A task of its own, or a connection that stops reading would hold up the whole lane.
-            let budget = self.toll.budget.clone();
+            let budget = self.rate_limiter.budget.clone();
             let draw = tokio::spawn(async move { budget.bytes.draw(owed).await });
             self.paying = Some(tokio_util::task::AbortOnDropHandle::new(draw).map(drop).boxed());
         }

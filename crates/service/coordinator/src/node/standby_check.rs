@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use shardproof_store::{Error, Metadata, Sealed, SeenMarks, Term};
+use shardproof_store::{DurableLog, Error, HighWaterMark, Metadata, Term};
 use tokio::time::{sleep, timeout};
 
 use crate::records::{decode, encode};
@@ -29,7 +29,7 @@ async fn roll(metadata: &dyn Metadata) -> Result<BTreeSet<String>, Error> {
 }
 
 /// Keeps this coordinator on the roll, and names each term whose marks it accepts.
-pub(super) async fn answer(metadata: &dyn Metadata, seen: &SeenMarks, name: &str) -> ! {
+pub(super) async fn answer(metadata: &dyn Metadata, seen: &HighWaterMark, name: &str) -> ! {
     let mut answered = None;
     loop {
         let term = seen.accepted_term_after(answered).await;
@@ -51,8 +51,8 @@ pub(super) async fn answer(metadata: &dyn Metadata, seen: &SeenMarks, name: &str
 /// Whether this term must [`call`] the roll before it answers.
 pub(super) async fn is_owed(
     metadata: &dyn Metadata,
-    seen: &SeenMarks,
-    term: &Sealed,
+    seen: &HighWaterMark,
+    term: &DurableLog,
 ) -> Result<bool, Error> {
     if !metadata.has_standbys() || !seen.has_a_file() {
         return Ok(false);
@@ -67,8 +67,8 @@ pub(super) async fn is_owed(
 /// that take too long are struck off, until they return.
 pub(super) async fn call(
     metadata: &dyn Metadata,
-    seen: &SeenMarks,
-    ours: &Sealed,
+    seen: &HighWaterMark,
+    ours: &DurableLog,
 ) -> Result<(), Error> {
     let (term, mut absent) = (encode(&seen.accepted_term_after(None).await), roll(metadata).await?);
     let all_answer = async {

@@ -18,14 +18,14 @@ use super::adjourned::Adjourned;
 use crate::plea::Holding;
 use crate::{Charge, Vote};
 
-pub(super) struct Docket {
+pub(super) struct VoteStore {
     dir: PathBuf,
     /// By the path of the bundle.
     votes: Mutex<BTreeMap<PathBuf, Vote>>,
     _lock: File,
 }
 
-impl Docket {
+impl VoteStore {
     pub(super) fn open(dir: &Path, judge: Address) -> Result<Self> {
         DirBuilder::new().recursive(true).mode(0o700).create(dir)?;
         let _lock = File::open(dir)?;
@@ -143,18 +143,18 @@ mod tests {
             Ok(charge)
         };
         let mut adjourned = Adjourned::new(Duration::ZERO);
-        let docket = Docket::open(dir.path(), judge.address()).unwrap();
+        let vote_store = VoteStore::open(dir.path(), judge.address()).unwrap();
         for (copied, expected) in [("wh", (1, false)), ("whole", (2, true)), ("whole", (2, true))] {
             fs::write(dir.path().join(format!("{evidence}.bundle")), copied).unwrap();
-            docket.hear_handed(&judge, &mut adjourned, &replay).await.unwrap();
-            assert_eq!((replays.get(), docket.convicts(charge.worker)), expected);
+            vote_store.hear_handed(&judge, &mut adjourned, &replay).await.unwrap();
+            assert_eq!((replays.get(), vote_store.convicts(charge.worker)), expected);
         }
 
         // Dropping it would leave the lock to any child that another test is just starting.
-        docket._lock.unlock().unwrap();
-        let docket = Docket::open(dir.path(), judge.address()).unwrap();
-        docket.hear_handed(&judge, &mut adjourned, &replay).await.unwrap();
-        assert_eq!((replays.get(), docket.votes()), (2, vec![Vote::sign(&judge, charge)]));
-        assert!(docket.has(evidence));
+        vote_store._lock.unlock().unwrap();
+        let vote_store = VoteStore::open(dir.path(), judge.address()).unwrap();
+        vote_store.hear_handed(&judge, &mut adjourned, &replay).await.unwrap();
+        assert_eq!((replays.get(), vote_store.votes()), (2, vec![Vote::sign(&judge, charge)]));
+        assert!(vote_store.has(evidence));
     }
 }

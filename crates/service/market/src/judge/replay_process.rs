@@ -25,13 +25,13 @@ const MAX_OUTPUT_BYTES: u64 = 64 << 20;
 const MAX_COMPLAINT_BYTES: u64 = 64 << 10;
 
 /// How to run `shardproof` for a judge.
-pub struct Clerk {
+pub struct ReplayProcess {
     binary: PathBuf,
     service: Vec<(&'static str, String)>,
     kernels: [String; 2],
 }
 
-impl Clerk {
+impl ReplayProcess {
     /// `service` has the variables with which `binary` reaches the service.
     pub fn new(binary: PathBuf, mut service: Vec<(&'static str, String)>) -> Result<Self> {
         // A verdict or bundle that is lost must hold up no other, and the judge will ask again.
@@ -127,7 +127,7 @@ mod tests {
         );
         std::fs::write(&binary, script).unwrap();
         std::fs::set_permissions(&binary, PermissionsExt::from_mode(0o700)).unwrap();
-        Clerk::new(binary, Vec::new()).unwrap().replay(Path::new("bundle")).await
+        ReplayProcess::new(binary, Vec::new()).unwrap().replay(Path::new("bundle")).await
     }
 
     #[tokio::test]

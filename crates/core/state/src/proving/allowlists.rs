@@ -21,7 +21,7 @@ const MOST_DOUBLINGS: u32 = 5;
 /// A job with no limit on attempts then goes on in a fresh run, so that no journal grows without end.
 const ATTEMPTS_A_RUN: u32 = 128;
 
-pub struct Roll {
+pub struct Allowlist {
     listed: BTreeSet<Address>,
     /// Those who are connected, and not listed.
     latecomers: BTreeSet<Address>,
@@ -40,7 +40,7 @@ impl Proving {
         let Live { run, roll, .. } = self.runs.get_mut(&id).expect("it has just spoken");
         let attempt = run.journal().attempt();
         if attempt > 1 {
-            let roll = roll.get_or_insert_with(|| Roll {
+            let roll = roll.get_or_insert_with(|| Allowlist {
                 listed: self.connected.clone(),
                 latecomers: BTreeSet::new(),
                 patience: PATIENCE.0,

@@ -13,7 +13,7 @@ use shardproof_protocol::Id;
 use shardproof_store::{Error, Metadata, STORE_COMMIT_BYTES, Service, Term};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{Cells, plan::Muster, until};
+use super::{Cells, plan::CellLoad, until};
 use crate::records::{Convict, Directory, decode, encode};
 use crate::{Leader, Node, ledger::Revoked};
 
@@ -51,7 +51,8 @@ pub(super) struct Status {
     pub register: Pointer,
     /// The epoch and a count. While it changes, the cell has a leader.
     pub beat: (u64, u64),
-    pub muster: Muster,
+    #[serde(rename = "muster")]
+    pub cell_load: CellLoad,
 }
 
 /// One cell's notices, as last read.
@@ -117,7 +118,7 @@ impl Cells {
                 Ok(Some(posting)) => {
                     let (register, before) = (posting.register.clone(), known.replace(posting));
                     if node.cell() == 0 {
-                        node.shop.service.send_replace(register.service);
+                        node.resources.service.send_replace(register.service);
                     }
                     self.seats()[node.cell() as usize].posting.clone_from(&known);
                     if before.is_none_or(|it| !Arc::ptr_eq(&it.register, &register)) {

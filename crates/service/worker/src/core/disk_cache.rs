@@ -8,7 +8,7 @@ use shardproof_protocol::{Id, Report, Source};
 use super::weighed::Weighed;
 use crate::{Action, Item};
 
-pub(super) struct Shelf {
+pub(super) struct DiskCache {
     stored: Weighed<Item, ()>,
     arriving: BTreeMap<Item, Arriving>,
     limit: u64,
@@ -30,7 +30,7 @@ pub(super) enum Arrival {
     Outdated,
 }
 
-impl Shelf {
+impl DiskCache {
     pub fn new(limit: u64, keys: Vec<(Digest, u64)>) -> Self {
         let mut stored = Weighed::new();
         keys.into_iter().for_each(|(key, bytes)| stored.insert(Item::Key(key), bytes, ()));

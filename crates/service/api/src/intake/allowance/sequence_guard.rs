@@ -36,13 +36,13 @@ impl From<Digest> for Setting {
 
 /// For each of one tenant's settings, the number of the latest call that changed it.
 #[derive(Default)]
-pub struct Turnstile(Mutex<HashMap<Setting, u64>>);
+pub struct SequenceGuard(Mutex<HashMap<Setting, u64>>);
 
 fn latest(changes: &HashMap<Setting, u64>) -> u64 {
     changes.values().copied().max().unwrap_or(0)
 }
 
-impl Turnstile {
+impl SequenceGuard {
     /// It holds only in this term, so none of this need be durable.
     pub fn moment(&self, leader: &Leader) -> String {
         format!("{} {}", leader.epoch, latest(&self.changes()))

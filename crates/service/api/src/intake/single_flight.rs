@@ -16,15 +16,15 @@ const GRACE: Duration = Duration::from_secs(5);
 type Answer<T> = Result<T, ApiError>;
 type Errand<T> = watch::Sender<Option<Answer<T>>>;
 
-pub struct Errands<K, T>(Arc<Mutex<HashMap<K, Errand<T>>>>);
+pub struct SingleFlight<K, T>(Arc<Mutex<HashMap<K, Errand<T>>>>);
 
-impl<K, T> Default for Errands<K, T> {
+impl<K, T> Default for SingleFlight<K, T> {
     fn default() -> Self {
         Self(Arc::default())
     }
 }
 
-impl<K: Clone + Eq + Hash + Send + 'static, T: Clone + Send + Sync + 'static> Errands<K, T> {
+impl<K: Clone + Eq + Hash + Send + 'static, T: Clone + Send + Sync + 'static> SingleFlight<K, T> {
     /// The result of `work`, or of that which is under way with this name.
     pub async fn run(
         &self,
@@ -95,8 +95,8 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_repeated_call_joins_the_work_unless_that_was_deserted() {
-        let errands = Errands::default();
-        let call = |number| errands.run("batch", sleep(10 * GRACE).map(move |()| Ok(number)));
+        let single_flight = SingleFlight::default();
+        let call = |number| single_flight.run("batch", sleep(10 * GRACE).map(move |()| Ok(number)));
         for (pause, answered_by) in [(GRACE / 2, 1), (2 * GRACE, 2)] {
             timeout(2 * GRACE, call(1)).await.unwrap_err();
             sleep(pause).await;

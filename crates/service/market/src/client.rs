@@ -45,12 +45,12 @@ pub(crate) fn is_behind(error: &anyhow::Error) -> bool {
 }
 
 /// A client of `shardproof market`.
-pub struct Counter {
+pub struct MarketClient {
     http: reqwest::Client,
     url: String,
 }
 
-impl Counter {
+impl MarketClient {
     /// It connects to nothing yet.
     pub fn new(url: &Url) -> Result<Self> {
         ensure!(url.scheme().starts_with("http"), "write the market's address as http://HOST:PORT");

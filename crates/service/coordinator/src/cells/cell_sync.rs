@@ -7,11 +7,11 @@ use std::time::Duration;
 
 use shardproof_protocol::Id;
 use shardproof_protocol::api::ApiError;
-use shardproof_store::Sealed;
+use shardproof_store::DurableLog;
 use tokio::time::{Instant, sleep};
 
-use super::board::{Posting, Register, SILENCE, Status};
-use super::{Cells, GLANCE, PATIENCE, homes::Homes, plan::Muster, unavailable, until};
+use super::gossip::{Posting, Register, SILENCE, Status};
+use super::{Cells, GLANCE, PATIENCE, homes::Homes, plan::CellLoad, unavailable, until};
 use crate::{Leader, Node, core::Core};
 
 const LOOKING_PERIOD: Duration = Duration::from_millis(100);
@@ -20,11 +20,11 @@ const STATUS_PERIOD: Duration = Duration::from_millis(500);
 const REPOSTING_PERIOD: Duration = Duration::from_secs(30);
 
 /// One term's dealings with the other cells.
-struct Liaison<'a> {
+struct CellSync<'a> {
     cells: &'a Cells,
     node: &'a Node,
     leader: &'a Leader,
-    term: &'a Sealed,
+    term: &'a DurableLog,
     began: Instant,
     /// See [`Register::history`]. `None` until cell 0's register has been taken in.
     history: Mutex<Option<Id>>,
@@ -37,11 +37,11 @@ impl Cells {
     pub(super) async fn liaise(&self, node: &Node) -> ! {
         loop {
             let leader = &node.elected().await;
-            let term = leader.shop.archive.term().expect("a leader has a term");
+            let term = leader.resources.archive.term().expect("a leader has a term");
             let (began, (history, status)) = (Instant::now(), <_>::default());
-            let liaison = Liaison { cells: self, node, leader, term, began, history, status };
+            let cell_sync = CellSync { cells: self, node, leader, term, began, history, status };
             let work = async {
-                while let Err(error) = liaison.run().await {
+                while let Err(error) = cell_sync.run().await {
                     tracing::warn!("this cell is out of touch with the others: {error}");
                     sleep(2 * STATUS_PERIOD).await;
                 }
@@ -53,7 +53,7 @@ impl Cells {
     }
 }
 
-impl Liaison<'_> {
+impl CellSync<'_> {
     async fn run(&self) -> Result<(), ApiError> {
         let (cells, leader, is_first) = (self.cells, self.leader, self.node.cell() == 0);
         cells.recall_revocations(leader).await?;
@@ -119,7 +119,7 @@ impl Liaison<'_> {
 
     async fn post_registers(&self) -> Result<Infallible, ApiError> {
         let former = Status::read(&*self.node.metadata).await.map_err(unavailable)?;
-        let demand = former.as_ref().map(|status| status.muster.demand).unwrap_or_default();
+        let demand = former.as_ref().map(|status| status.cell_load.demand).unwrap_or_default();
         let (mut pointer, mut posted) = (former.map(|status| status.register), None);
         if self.node.cell() == 0 && pointer.is_none() {
             let has_readers = || {
@@ -156,8 +156,8 @@ impl Liaison<'_> {
                 if self.term.await_mark().await.is_ok() {
                     let mut status = self.status.lock().await;
                     let register = draft.post(self.term, pointer).await.map_err(unavailable)?;
-                    let muster = Muster { demand, ..Muster::default() };
-                    let first = Status { register, beat: (self.leader.epoch, 0), muster };
+                    let cell_load = CellLoad { demand, ..CellLoad::default() };
+                    let first = Status { register, beat: (self.leader.epoch, 0), cell_load };
                     let status = status.get_or_insert(first);
                     status.register = register;
                     status.post(self.term).await.map_err(unavailable)?;
@@ -179,19 +179,20 @@ impl Liaison<'_> {
         until(LOOKING_PERIOD, || (self.cells.count() > 1).then_some(())).await;
         self.cells.informed(self.leader).await;
         let own = self.node.cell();
-        let demand = |it: &Posting| it.status.muster.demand;
+        let demand = |it: &Posting| it.status.cell_load.demand;
         let former = self.cells.seats()[own as usize].posting.as_ref().map(demand);
-        let mut homes = Homes::new(own, self.leader.shop.host.seed(), former.unwrap_or_default());
+        let mut homes =
+            Homes::new(own, self.leader.resources.host.seed(), former.unwrap_or_default());
         loop {
             sleep(STATUS_PERIOD).await;
-            let muster = |seat: &super::Seat| -> Option<Muster> {
+            let cell_load = |seat: &super::Seat| -> Option<CellLoad> {
                 let posting = seat.posting.as_ref().filter(|it| it.changed.elapsed() < SILENCE)?;
-                Some(posting.status.muster.clone()).filter(|it| it.is_settled)
+                Some(posting.status.cell_load.clone()).filter(|it| it.is_settled)
             };
-            let others = Vec::from_iter(self.cells.seats().iter().map(muster));
-            let muster = homes.round(self.leader, &self.node.vitals, others).await?;
+            let others = Vec::from_iter(self.cells.seats().iter().map(cell_load));
+            let cell_load = homes.round(self.leader, &self.node.vitals, others).await?;
             if let Some(status) = &mut *self.status.lock().await {
-                (status.beat.1, status.muster) = (status.beat.1 + 1, muster);
+                (status.beat.1, status.cell_load) = (status.beat.1 + 1, cell_load);
                 status.post(self.term).await.map_err(unavailable)?;
             }
         }

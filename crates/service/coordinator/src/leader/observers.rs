@@ -2,12 +2,12 @@
 //!
 //! After a cold start both stores may have been put back. So the leader shows nothing until the
 //! workers that it knows have reported, and the other coordinators have looked at the
-//! bucket. A witness that comes later still stops it.
+//! bucket. An observer that comes later still stops it.
 
 use std::{collections::BTreeSet, time::Duration};
 
 use shardproof_protocol::Address;
-use shardproof_store::{Error, Sealed, Service};
+use shardproof_store::{DurableLog, Error, Service};
 use tokio::time::{sleep, timeout};
 
 use super::{Leader, Result, unavailable};
@@ -20,26 +20,26 @@ pub(super) type Awaited = Option<BTreeSet<Address>>;
 impl Leader {
     /// The service of this cell. It is `None` while an earlier version leads cell 0.
     pub fn service(&self) -> Option<Service> {
-        match self.shop.cell {
-            0 => Some(self.shop.archive.term()?.service()),
-            _ => *self.shop.service.borrow(),
+        match self.resources.cell {
+            0 => Some(self.resources.archive.term()?.service()),
+            _ => *self.resources.service.borrow(),
         }
     }
 
     /// What a worker or a client is to remember, and show when it returns.
     pub fn token(&self) -> Option<String> {
-        let first = self.shop.archive.term()?.token(&self.shop.secret());
-        Some(self.service().iter().fold(first, |first, it| it.sign(&first, &self.shop.name)))
+        let first = self.resources.archive.term()?.token(&self.resources.secret());
+        Some(self.service().iter().fold(first, |first, it| it.sign(&first, &self.resources.name)))
     }
 
     /// Fails, and soon ends the term, if the token shows that the stores were put back, or that the
     /// service was founded again.
     pub async fn hear(&self, token: &str, worker: Option<Address>) -> Result<()> {
-        if let Some(term) = self.shop.archive.term() {
-            term.hear(token, &self.shop.secret()).await.map_err(unavailable)?;
+        if let Some(term) = self.resources.archive.term() {
+            term.hear(token, &self.resources.secret()).await.map_err(unavailable)?;
             if let Some(service) = self.service() {
                 // Format 9 knew no other name than the receipt key.
-                let names = [self.shop.name, self.shop.identity.secret()];
+                let names = [self.resources.name, self.resources.identity.secret()];
                 term.hear_of_others(token, &service, &names).await.map_err(unavailable)?;
             }
         }
@@ -51,9 +51,9 @@ impl Leader {
 
     /// Nothing is shown from this call until the future has ended well. A term that is not cold
     /// awaits nobody. `standbys` ends once the other coordinators, if there can be any, have spoken.
-    pub(crate) fn hold_hearing<'a, F: Future<Output = std::result::Result<(), Error>>>(
+    pub(crate) fn await_observers<'a, F: Future<Output = std::result::Result<(), Error>>>(
         &self,
-        term: &'a Sealed,
+        term: &'a DurableLog,
         workers: Awaited,
         standbys: Option<F>,
     ) -> impl Future<Output = std::result::Result<(), Error>> + use<'a, F> {
@@ -85,21 +85,21 @@ impl Leader {
 #[cfg(test)]
 mod tests {
     use shardproof_protocol::Identity;
-    use shardproof_store::{SeenMarks, StoreConfig, Write};
+    use shardproof_store::{HighWaterMark, StoreConfig, Write};
     use tokio::time::Instant;
 
     use super::*;
     use crate::records::{key, put};
-    use crate::{Node, Policy, Workshop};
+    use crate::{Node, Policy, Resources};
 
     /// How long a restarted coordinator shows nothing, if its stores have these records.
     async fn hearing_after(mut records: Vec<Write>) -> Duration {
         let (dir, mut waited) = (tempfile::tempdir().unwrap(), Duration::ZERO);
         for _ in 0..2 {
             let (metadata, blobs) = StoreConfig::embedded(dir.path()).open().await.unwrap();
-            let shop = Workshop::new(blobs.clone(), blobs, Identity::from_seed([1; 32]));
-            let seen = SeenMarks::load(&dir.path().join("seen-marks"), "bucket").founding(true);
-            let node = Node::new(metadata, shop).remembering(seen);
+            let resources = Resources::new(blobs.clone(), blobs, Identity::from_seed([1; 32]));
+            let seen = HighWaterMark::load(&dir.path().join("seen-marks"), "bucket").founding(true);
+            let node = Node::new(metadata, resources).remembering(seen);
             let records = std::mem::take(&mut records);
             let term = async {
                 while node.leader().is_err() {

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use tokio::time::sleep;
 
-use super::Sealed;
-use super::past::Past;
+use super::DurableLog;
+use super::past::MarkHistory;
 use crate::{Blobs, Error};
 
 /// Their folder.
@@ -28,9 +28,9 @@ pub(super) async fn cast(blobs: &Blobs) -> Result<bool, Error> {
 }
 
 /// Whether the bucket had them in this past, and has lost them.
-pub(super) async fn are_lost(blobs: &Blobs, past: &Past) -> Result<bool, Error> {
-    Ok(past.later.is_anchored
-        && blobs.impatient().hasty().size(KEYS[0]).await.is_err()
+pub(super) async fn are_lost(blobs: &Blobs, past: &MarkHistory) -> Result<bool, Error> {
+    Ok(past.later.has_sentinel
+        && blobs.fail_fast().allow_missing().size(KEYS[0]).await.is_err()
         && blobs.list(ANCHORS).await?.is_empty())
 }
 
@@ -42,9 +42,9 @@ pub(super) fn emptied() -> Error {
     )
 }
 
-impl Sealed {
-    pub(super) async fn watch_anchors(&self) -> Result<Infallible, Error> {
-        if !self.past.later.is_anchored {
+impl DurableLog {
+    pub(super) async fn watch_sentinels(&self) -> Result<Infallible, Error> {
+        if !self.past.later.has_sentinel {
             return std::future::pending().await;
         }
         loop {
