@@ -52,7 +52,7 @@ are not kept up to date with the code; [`docs/`](../docs) is. Several cite `scri
 | [scheduler](scheduler.md) | How is a worker kept from gaining time, and which heuristics were worth keeping? |
 | [keys-under-churn](keys-under-churn.md) | Why did churn make the store the bottleneck, and which of twenty changes mended it? |
 | [two-lanes](two-lanes.md) | Why was a backlog's first proof late, and may a worker run two steps at once? |
-| [earlier-figures](earlier-figures.md) | What did earlier commits measure, on one machine and on up to 866? |
+| [earlier-figures](runs/earlier-figures.md) | What did earlier commits measure, on one machine and on up to 866? |
 | [backstop](backstop.md) | What bounds a wait when placement is not safe, and how did one rule cause a storm of hedges? |
 | [hedging](hedging.md) | When is a request given to a second worker, and how did the first rule feed on noise? |
 | [market-tail](market-tail.md) | Why did jobs queue on a half-idle fleet, and who should wait out a burst? |
@@ -157,7 +157,7 @@ are not kept up to date with the code; [`docs/`](../docs) is. Several cite `scri
 | [benchmark](benchmark.md) | How are faults made to strike, and how do we know that they did? |
 | [imitated-internet](imitated-internet.md) | How does one machine show what a real network would, and how are commits with different formats compared? |
 | [against-groth16](against-groth16.md) | How do real circom circuits get into the benchmark, and where do we lose to Groth16? |
-| [baseline](baseline.md) | What did the first working service measure? |
+| [baseline](runs/baseline.md) | What did the first working service measure? |
 | [scale](scale.md) | What limits a job on hundreds of machines, and does one leader suffice? |
 | [soak](soak.md) | What grows in half an hour of the market, and what did not level off? |
 | [one-owner](one-owner.md) | How does a bucket get one owner, when is a blob believed lost, and why did the inventory stay? |
@@ -170,48 +170,48 @@ are not kept up to date with the code; [`docs/`](../docs) is. Several cite `scri
 | [market-rig](market-rig.md) | How do thousands of workers and 64 tenants run on one machine? |
 | [suite-time](suite-time.md) | Where does the time of the tests and of the edit loop go? |
 | [undoing-the-stores-fixes](undoing-the-stores-fixes.md) | Do the tests of the stores' fixes fail without them? |
-| [against-80150ee](against-80150ee.md) | What has the service gained since 80150ee? |
+| [against-80150ee](runs/against-80150ee.md) | What has the service gained since 80150ee? |
 | [the-target](the-target.md) | What stops 64 rollups from sharing 1,000 workers? |
-| [baseline-fleet](baseline-fleet.md) | How long do plain rows, JSON inputs and 2^30 gates take on 256 distant cores? |
-| [promise-runs](promise-runs.md) | What did each run of the check of the promises find? |
-| [simulator-runs](simulator-runs.md) | Which of 97,100 fresh seeds failed? |
-| [reviews](reviews.md) | What did each independent review up to 80150ee find, and what became of it? |
-| [review-tape](review-tape.md) | Does a tape give the WebAssembly's bytes, and what can its hints cost a leader? |
-| [review-known-bugs](review-known-bugs.md) | What did an independent review find in the fixes since 80150ee, and in the tests that changed? |
-| [review-rows-and-inputs](review-rows-and-inputs.md) | What did another find in the quintic layout and the calculators? |
-| [review-stacked-and-registry](review-stacked-and-registry.md) | What did one find in stacked witnesses, the registry and the MSM? |
-| [review-fleet-calculators](review-fleet-calculators.md) | What did one find in the first design for calculators on the fleet? |
-| [review-cells](review-cells.md) | What did one find in cells? |
-| [review-market](review-market.md) | What did one find in the market and its contract? |
-| [review-spans](review-spans.md) | What did one find in spans? |
-| [review-noir](review-noir.md) | What did one find in the lowering of Noir? |
-| [review-market-and-manual](review-market-and-manual.md) | What did one find by running attacks on the market, and by following the manual? |
-| [review-arithmetic](review-arithmetic.md) | What did one find in the kernels, slicing, the cage and the patch to Garage? |
-| [stacked-service-review](stacked-service-review.md) | What did one find in the blame and pay of stacked runs? |
-| [review-garage-lots-and-lending](review-garage-lots-and-lending.md) | What did one find in Garage's patch, lots, lending and the autoscaler? |
-| [review-scheduler-and-tests](review-scheduler-and-tests.md) | Which hostile workers beat the event-driven scheduler? |
-| [review-last-bugs](review-last-bugs.md) | What did one find in five fixes for lost data and wrong answers? |
-| [review-last-changes](review-last-changes.md) | What did one find in the changes since 9e9e329, and in the tests that they changed? |
+| [baseline-fleet](runs/baseline-fleet.md) | How long do plain rows, JSON inputs and 2^30 gates take on 256 distant cores? |
+| [promise-runs](runs/promise.md) | What did each run of the check of the promises find? |
+| [simulator-runs](runs/simulator.md) | Which of 97,100 fresh seeds failed? |
+| [reviews](reviews/README.md) | What did each independent review up to 80150ee find, and what became of it? |
+| [review-tape](reviews/tape.md) | Does a tape give the WebAssembly's bytes, and what can its hints cost a leader? |
+| [review-known-bugs](reviews/known-bugs.md) | What did an independent review find in the fixes since 80150ee, and in the tests that changed? |
+| [review-rows-and-inputs](reviews/rows-and-inputs.md) | What did another find in the quintic layout and the calculators? |
+| [review-stacked-and-registry](reviews/stacked-and-registry.md) | What did one find in stacked witnesses, the registry and the MSM? |
+| [review-fleet-calculators](reviews/fleet-calculators.md) | What did one find in the first design for calculators on the fleet? |
+| [review-cells](reviews/cells.md) | What did one find in cells? |
+| [review-market](reviews/market.md) | What did one find in the market and its contract? |
+| [review-spans](reviews/spans.md) | What did one find in spans? |
+| [review-noir](reviews/noir.md) | What did one find in the lowering of Noir? |
+| [review-market-and-manual](reviews/market-and-manual.md) | What did one find by running attacks on the market, and by following the manual? |
+| [review-arithmetic](reviews/arithmetic.md) | What did one find in the kernels, slicing, the cage and the patch to Garage? |
+| [stacked-service-review](reviews/stacked-service.md) | What did one find in the blame and pay of stacked runs? |
+| [review-garage-lots-and-lending](reviews/garage-lots-and-lending.md) | What did one find in Garage's patch, lots, lending and the autoscaler? |
+| [review-scheduler-and-tests](reviews/scheduler-and-tests.md) | Which hostile workers beat the event-driven scheduler? |
+| [review-last-bugs](reviews/last-bugs.md) | What did one find in five fixes for lost data and wrong answers? |
+| [review-last-changes](reviews/last-changes.md) | What did one find in the changes since 9e9e329, and in the tests that they changed? |
 | [mutants](mutants.md) | Which changes to the core, the ledger and the verifier does no test notice? |
 | [fault-campaign](fault-campaign.md) | What did checking every promise against a record of calls find? |
-| [campaign-runs](campaign-runs.md) | What did each run of the campaign do, and which planted bugs did it catch? |
+| [campaign-runs](runs/campaign.md) | What did each run of the campaign do, and which planted bugs did it catch? |
 | [results](results.md) | What did each recorded comparison of commits measure? |
 | [changes-to-80150ee](changes-to-80150ee.md) | What did each fix up to 80150ee change, and cost? |
-| [review-replaced-tests](review-replaced-tests.md) | Is each test that was replaced after dd873cc as strict as before? |
-| [review-pay](review-pay.md) | What did an independent test find in prices, early steps and the full replay? |
-| [review-restores](review-restores.md) | Did the changes to identity, restores and takeovers hold? |
-| [review-barrier](review-barrier.md) | Did the barrier's promises hold on real processes? |
-| [review-generations](review-generations.md) | What did an independent review find in starts and rewinds? |
-| [review-deletion](review-deletion.md) | What did an independent review find in deletion, and in the check for a restored etcd? |
-| [review-packs](review-packs.md) | Did the single pack, the filter of statements and the relay's nodes hold on real processes? |
-| [review-gnark](review-gnark.md) | Could an independent search get a false proof from the gnark frontend? |
-| [review-fleet](review-fleet.md) | What did an independent test find in making way, the last resort and early blame? |
-| [review-deletion](review-deletion.md) | What did an independent test find in deletion, retention and usage? |
-| [review-fleet](review-fleet.md) | Did making way, the last resort and early blame keep the promises? |
-| [review-tape](review-tape.md) | Could an independent test make a tape give other bytes? |
-| [review-packs](review-packs.md) | Did the single pack, the filter of statements and the relay's nodes hold? |
+| [review-replaced-tests](reviews/replaced-tests.md) | Is each test that was replaced after dd873cc as strict as before? |
+| [review-pay](reviews/pay.md) | What did an independent test find in prices, early steps and the full replay? |
+| [review-restores](reviews/restores.md) | Did the changes to identity, restores and takeovers hold? |
+| [review-barrier](reviews/barrier.md) | Did the barrier's promises hold on real processes? |
+| [review-generations](reviews/generations.md) | What did an independent review find in starts and rewinds? |
+| [review-deletion](reviews/deletion.md) | What did an independent review find in deletion, and in the check for a restored etcd? |
+| [review-packs](reviews/packs.md) | Did the single pack, the filter of statements and the relay's nodes hold on real processes? |
+| [review-gnark](reviews/gnark.md) | Could an independent search get a false proof from the gnark frontend? |
+| [review-fleet](reviews/fleet.md) | What did an independent test find in making way, the last resort and early blame? |
+| [review-deletion](reviews/deletion.md) | What did an independent test find in deletion, retention and usage? |
+| [review-fleet](reviews/fleet.md) | Did making way, the last resort and early blame keep the promises? |
+| [review-tape](reviews/tape.md) | Could an independent test make a tape give other bytes? |
+| [review-packs](reviews/packs.md) | Did the single pack, the filter of statements and the relay's nodes hold? |
 | [weakened-promises](weakened-promises.md) | Which promises had become weaker, and which came back? |
-| [cost-against-dd873cc](cost-against-dd873cc.md) | What do the fixes since dd873cc cost in speed? |
+| [cost-against-dd873cc](runs/cost-against-dd873cc.md) | What do the fixes since dd873cc cost in speed? |
 | [taped-load](taped-load.md) | How do 32 cores try the traffic of 1,000 workers, with no change to the service? |
 | [where-the-time-goes](where-the-time-goes.md) | What does a full-size job wait for under the target's load, and how far is that from the limit? |
 | [build-time](build-time.md) | Why did one crate take six minutes to check, and how are old formats tested without building them? |

@@ -45,7 +45,7 @@ A user who compiles with `--O2`, as Groth16 wants, pays us up to 2.8 times as mu
 ## With rows of six cells, and several witnesses
 
 The same script, on a merge of [the wider layout](r1cs-layouts.md) and [several witnesses](several-witnesses.md) made minutes before both were on the main branch. The load fell from 77 to 33 meanwhile,
-yet Groth16's times moved by at most 8% from the first table's. The figures are in [performance.md](earlier-figures.md#against-groth16).
+yet Groth16's times moved by at most 8% from the first table's. The figures are in [performance.md](runs/earlier-figures.md#against-groth16).
 With IFMA and one witness, `sha256` went from 1.39 of Groth16 to 0.92, `bigint` from 0.85 to 0.59, and `curve` from 0.43 to 0.30. The worst price of `--O2` fell from 2.8 times to 1.5.
 
 Against the old binary, by the CPU seconds of `prove` on one thread with `--O1`, which on both sides includes loading keys; medians of three alternating runs:

@@ -41,7 +41,7 @@ So replies now wait up to 100 ms for others, and eight witnesses share a vector.
 
 | option | why not |
 |---|---|
-| Judge by replaying the calculator, as [the first design](review-fleet-calculators.md) did. | It needs our own fuel, a count of frames, a version of the host, and an interpreter against bugs in the compiler. All that only convicts for another true witness, which harms nobody. |
+| Judge by replaying the calculator, as [the first design](reviews/fleet-calculators.md) did. | It needs our own fuel, a count of frames, a version of the host, and an interpreter against bugs in the compiler. All that only convicts for another true witness, which harms nobody. |
 | Acknowledge the inputs, and make `calculate` the run's first barrier, unchecked. | It would save the examination, and shorten the call. But a stale lot then costs a whole proof and the dearest blame. Slices would have to be journalled with their signatures, and each new leader would run hostile code for an acknowledged job. It was not built. |
 | Let the scheduler place and hedge lots. | Its backstop copies an endless calculator over the fleet. A slow one marks honest workers as late, and an accomplice of the tenant gains their standing. |
 | Compile on the way to the first lot. | That takes 10 to 20 times as long as a lot, so a worker who sits could hold a batch for as long. |

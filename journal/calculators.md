@@ -92,7 +92,7 @@ Fuel and memory follow from the calculator alone, so that an input fails alike i
 The margin is wide since `--O2` removes values and not work. Its cost is that an endless loop in a circuit of this size runs for about a minute. It holds only its own tenant's threads, which have a low priority, and stops when nobody waits for it.
 
 Compiling cannot be stopped. We refuse functions with many variables, and charge an estimate of the memory, which is fitted to circom's output. Each tenant compiles one at a time.
-That did not bound a hostile module, so the leader now [compiles in a child process](review-rows-and-inputs.md#one-calculator-could-exhaust-the-leaders-memory).
+That did not bound a hostile module, so the leader now [compiles in a child process](reviews/rows-and-inputs.md#one-calculator-could-exhaust-the-leaders-memory).
 
 ## In the service
 

@@ -30,7 +30,7 @@ Scheduling time is wall time on a machine that ran at two to ten times its cores
 | | hedged, keys for a job | | 1.0%, 1.2 |
 
 The "after" column was taken before the last changes, which touch only lone jobs, and its two rows for 1,000 live jobs come from the trials of admission.
-[On real processes](against-80150ee.md#jobs-of-256-tiny-chunks) it doubled the rate of tiny jobs with 1,000 workers, and gained nothing with 64.
+[On real processes](runs/against-80150ee.md#jobs-of-256-tiny-chunks) it doubled the rate of tiny jobs with 1,000 workers, and gained nothing with 64.
 
 ## What was built, and what each part gains
 

@@ -37,7 +37,7 @@ Each replacement was run on the first record, and still finds the two real bugs 
    holds only for a market that does not pay for unproved tries. On its first run the added half
    found a third real bug, the work on a rival upload.
 
-An [independent review](reviews.md#the-promises-after-the-last-fix) found that 2 and 3 had given up more than they had to, and
+An [independent review](reviews/README.md#the-promises-after-the-last-fix) found that 2 and 3 had given up more than they had to, and
 added a rule to each.
 
 ## A wrong guess
@@ -66,4 +66,4 @@ Promised elsewhere and **not checked here**: that no work is repeated after a cr
 (`crates/service/cli/tests/crash_points.rs`), the full queue, the stream of events and tenants' isolation (`crates/service/cli/tests/api`),
 old disks and backups (`crates/service/lab/tests/stores`), [records with no sound copy](../docs/fault-campaign.md#damage-one-case-at-a-time), quotas, turns in the queue and the time left to a job
 under a new leader (`crates/service/coordinator/tests/core`), and every figure about speed. No cut in `run` lasts the eight
-seconds after which a leader gives way to a standby: `crates/service/cli/tests/api/cut_off.rs` tests that, as did [the records on separate machines](campaign-runs.md#longer-faults-on-separate-machines).
+seconds after which a leader gives way to a standby: `crates/service/cli/tests/api/cut_off.rs` tests that, as did [the records on separate machines](runs/campaign.md#longer-faults-on-separate-machines).

@@ -1,6 +1,6 @@
 # Closing the review's four attacks on the scheduler
 
-[The review](review-scheduler-and-tests.md) has the attacks. Each test is now an ordinary one, with its limits and workload unchanged. The figures are those tests' own.
+[The review](reviews/scheduler-and-tests.md) has the attacks. Each test is now an ordinary one, with its limits and workload unchanged. The figures are those tests' own.
 
 ## A dear job kept an idle fleet closed
 

@@ -1,6 +1,6 @@
 # Judges hand each other bundles
 
-A restore with `--accept-loss` can lose a verdict and its evidence. A judge who was away meanwhile had no bundle to replay, so it objected for good, and the liar kept its stake ([the review](review-market.md#6-a-restore-leaves-a-veto-for-good)).
+A restore with `--accept-loss` can lose a verdict and its evidence. A judge who was away meanwhile had no bundle to replay, so it objected for good, and the liar kept its stake ([the review](reviews/market.md#6-a-restore-leaves-a-veto-for-good)).
 The review missed a second form: if only one or two judges had seen the bundle, there was never a quorum, and no objection to warn anybody.
 
 The bundle survives in the folder of each judge who voted. The question was how to get it from there, given that it holds part of a tenant's witness.

@@ -27,7 +27,7 @@ The last did not show in this profile. We found it by reading: under churn the d
 
 On that one machine the core's busy time fell from 1.55 to 0.75 s a job. That says little: it is wall time among forty processes
 for each core, the later run gave the leader cores of its own, and readings of one binary differed by half. The figures that count are from 1,000 workers on 256 separate machines, with the old planner run there as a control
-([performance.md](earlier-figures.md#where-a-jobs-time-goes)):
+([performance.md](runs/earlier-figures.md#where-a-jobs-time-goes)):
 
 | 2^25 gates in 1,024 chunks, forced over all | old | new |
 |---|---:|---:|

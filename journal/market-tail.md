@@ -4,7 +4,7 @@
 6 T + 2 s. Every fault alone met its target. Here they come together: about once a second a worker starts to straggle
 and a tenth of the fleet is replaced, so a worker lives for seven seconds.
 
-[performance.md](earlier-figures.md#the-market) has the final figures. Those below are single runs of 60 to 150 jobs on a shared
+[performance.md](runs/earlier-figures.md#the-market) has the final figures. Those below are single runs of 60 to 150 jobs on a shared
 machine, whose speed drifted by a fifth between runs (8.2 to 11.3 µs a gate). So we went by counts from the timelines
 and from the leader's view of each worker, and trust only the large differences in seconds.
 
@@ -22,7 +22,7 @@ those had nothing to do. One or two were stragglers. The rest had been slow, or 
 tell: it saw only when replies came. A shunned worker gave no more samples, and a good one did not outvote the two old ones.
 
 - **A reply now says how long it took to compute.** Speed is known from the first MSM, and only the unexplained rest is stall.
-  We thought that a false figure could gain nothing, since what it leaves out shows as stall. [A review](reviews.md#the-changes-for-operation-and-speed)
+  We thought that a false figure could gain nothing, since what it leaves out shows as stall. [A review](reviews/README.md#the-changes-for-operation-and-speed)
   won 618 of 640 requests with one. It is now believed only within a factor of two of our own clock, which still wins 275 where 160 is fair.
 - **A stall is forgiven after as long as it lasted**, and twice that after each relapse.
 - **Setting up is charged for each running job**, and what is not late moves only to an idle worker. Before, chunks

@@ -56,7 +56,7 @@ So has the bytecode. Its first test passed with broken code, since its gates wer
 
 **What the survivors showed.** The simulator is good at safety and blind to much else. It passed with `retry` doing nothing, since its tenants skip a failed batch sooner or later.
 It passed with no queue limit, no archiving of batches, and no timelines. Those now have small tests of their own, which run in a second. No survivor was a bug in the code.
-The bugs came from [the tests that were made strict again](reviews.md#the-tests-of-the-new-core-and-the-bound-on-attempts).
+The bugs came from [the tests that were made strict again](reviews/README.md#the-tests-of-the-new-core-and-the-bound-on-attempts).
 
 ## The edit loop
 

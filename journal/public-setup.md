@@ -16,7 +16,7 @@ These figures were counted on a model, not timed. Only the last row was built.
 | Mercury, strided | 1 | 2 | nothing | 24 KB | 0.55M |
 
 Carrying values into a chunk gives each chunk a query of its own, and makes one chunk's lie spoil its neighbours' requests. The strided
-variant needs none, but is our own, so it was [reviewed](reviews.md#the-opening-over-powers-of-tau) before it was built. It stood.
+variant needs none, but is our own, so it was [reviewed](reviews/README.md#the-opening-over-powers-of-tau) before it was built. It stood.
 Its replies grow as a square root, so PST stays, behind the same interface (c78762b; the new scheme is 14cd26e).
 
 ## What was measured

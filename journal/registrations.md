@@ -1,7 +1,7 @@
 # Keeping what a circuit's id means
 
 **Problem.** An id is the hash of a file, but it stands for the keys that the file's *first* registration made: their setup, scheme and chunk size.
-Only the `circuit/` record said which, and it was only in the metadata store. [An independent review](reviews.md#stored-data-the-importers-and-the-dependencies) lost etcd, restored, and registered again.
+Only the `circuit/` record said which, and it was only in the metadata store. [An independent review](reviews/README.md#stored-data-the-importers-and-the-dependencies) lost etcd, restored, and registered again.
 Archived proofs of a recut were never served again, and under another scheme a batch served a proof that fails under its first key.
 The same review damaged a cut key that an earlier version had made. Nothing could make it again, so that one blob kept all of the circuit's proofs from being served.
 

@@ -1,7 +1,7 @@
 # Hundreds of machines
 
 The question: what does a 2^25-gate job cost on separate machines, and does one leader suffice for a
-thousand? [performance.md](earlier-figures.md#on-separate-machines) has the hardware and the targets.
+thousand? [performance.md](runs/earlier-figures.md#on-separate-machines) has the hardware and the targets.
 Numbers in brackets name records in [results/separate-machines](../results/separate-machines). Each is a single
 run of 4 to 32 jobs, and medians of like runs differ by about 0.1 s.
 

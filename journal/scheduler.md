@@ -63,7 +63,7 @@ cost a tenth. We have no run on a noisy real fleet that shows the collapse does 
 
 ## What an independent review found
 
-Five holes, each shown with a worker of its own, of up to 15 times a clean job: see [the reviews](reviews.md). All were places where the argument said "a request goes to the earliest
+Five holes, each shown with a worker of its own, of up to 15 times a clean job: see [the reviews](reviews/README.md). All were places where the argument said "a request goes to the earliest
 promise" or "a third of the fleet", and the code had a way round: an unasked reply, a lie that cost no attempt, a drawn seat, a vote among few, and a new key that claims a chunk.
 
 The last check of the promises found two hangs, in the full simulator (seeds 731130533 and 733184914). In both, a silent worker held a seat, and a second silent worker's offer was

@@ -121,7 +121,7 @@ every 15 s. The rule cannot see a leak below about 4 KiB a job, or 25 in the lar
 - *A slope tells what is level.* The first rule fitted a line to the second half, and read etcd's sawtooth as growth of 52 MB. It was
   replaced by a comparison of ninth deciles before the next two runs. At 5% a quarter, that allows twice the drift: the first rule also
   flagged the leader's and Garage's memory, which still crept by 2 to 3% a quarter. Its fifth complaint was etcd's log, for which
-  our cap was 96 KiB short of seven files. An [independent review](reviews.md#the-changes-for-operation-and-speed) put the first rule's strictness back, by comparing
+  our cap was 96 KiB short of seven files. An [independent review](reviews/README.md#the-changes-for-operation-and-speed) put the first rule's strictness back, by comparing
   the last quarter with the second. The two records of that time were judged again from their samples, and the default run no longer passed.
 
 ## The run on b5fd84c

@@ -45,7 +45,7 @@ With 1,000 stakes, read in three pages each second, the market held 38 MB, and g
 ## What failed
 
 - `stake status` believed the market about what was posted. Just after a reorganization it showed pay that `collect` could not get. The test of reorganizations found that. Both commands now ask the contract whether the path leads to one of its roots.
-- [A review](review-market.md) found that the market funded only the sum of its leaves, which rebuilt books can make too small, and that one objection a block could be outrun by a flood of accusations. The total now counts what each worker has had, if that is more, and one call objects to 500.
+- [A review](reviews/market.md) found that the market funded only the sum of its leaves, which rebuilt books can make too small, and that one objection a block could be outrun by a flood of accusations. The total now counts what each worker has had, if that is more, and one call objects to 500.
 - The first test of a restore left the coordinator's disk in place. `restore` then went on from that disk and lost nothing, so the test waited for pay that nobody had earned. It now removes the disk, and asserts that the receipt is gone.
 
 ## Left out

@@ -43,7 +43,7 @@ An independent review brought the first circuit back beside them, as `no-challen
 
 Two verifiers by one author share the author's misreadings. `tests/python/verifier.py` was written on py_ecc from
 `docs/protocol.md` by a reviewer who had seen no code. It accepted all five vectors at its first run, and passes the same
-suite, each forgery stopping at the same step. What the document had left to guesswork is in [the reviews](reviews.md).
+suite, each forgery stopping at the same step. What the document had left to guesswork is in [the reviews](reviews/README.md).
 
 ## Time
 

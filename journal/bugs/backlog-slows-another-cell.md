@@ -1,6 +1,6 @@
 # A job took over 30 s beside another cell's backlog
 
-**Found by.** [A test of lending, replayed with other seeds](../simulator-runs.md#on-69b2e75c).
+**Found by.** [A test of lending, replayed with other seeds](../runs/simulator.md#on-69b2e75c).
 
 **How it showed.** With `simulate-lending --workers 48 --chunks 8 --phase-s 25 --load 0.5 --trouble hog,crowd --seed 8`, a job took 33.5 s. Its cell had five workers for ten seconds after its load rose, and the backlog's cell had 34.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** Three judges could sign any other digest as the reply to an honest worker's claim. The contract took that as an accusation, and no bundle fitted their votes.
 
-**Found by.** [An independent review](../review-garage-lots-and-lending.md#medium), by reading.
+**Found by.** [An independent review](../reviews/garage-lots-and-lending.md#medium), by reading.
 
 **Cause.** A claim names a lot and an answer. Its bundle used that one answer both to open the claim and as the signed reply, so it could express no other reply.
 

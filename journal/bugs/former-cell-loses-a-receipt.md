@@ -1,6 +1,6 @@
 # A worker never heard that a former cell had lost its receipts
 
-**Found by.** Two tests of `staking/restores.rs` hung on a busy machine, when their outage passed the ten seconds after which a worker serves any cell. [A review](../review-restores.md) then showed it with no race.
+**Found by.** Two tests of `staking/restores.rs` hung on a busy machine, when their outage passed the ten seconds after which a worker serves any cell. [A review](../reviews/restores.md) then showed it with no race.
 
 **How it showed.** The service had two cells and one worker. After the backup the worker proved three batches in cell 0, got their payslips, and was lent to cell 1. The disk was lost before the market read those receipts. The worker rejoined cell 1, and `earnings` exited with 0 and had none of the three in doubt. No claim for them stood, even with `--all`: it was paid 844 of 1,477. The rest came once it happened to serve cell 0 again. A worker that left the service first would never have known. That breaks P93.
 

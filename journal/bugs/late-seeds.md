@@ -1,6 +1,6 @@
 # Seeds with several cells end late
 
-**The problem.** [Four seeds](../promise-runs.md#the-simulator) did not end within the simulator's 300 s. With a longer limit, one had also reported convicts with no verdict.
+**The problem.** [Four seeds](../runs/promise.md#the-simulator) did not end within the simulator's 300 s. With a longer limit, one had also reported convicts with no verdict.
 
 We logged each cell's workers and moves twice a second. No seed was stuck. The limit is unchanged, but a late seed now runs on, so that its record is checked before it fails.
 
@@ -27,7 +27,7 @@ We had hoped that these would shorten the tail, and they did not. Of 300 seeds f
 
 ## Eleven late seeds on 9e9e329c
 
-These are the last three above, and [eight more](../simulator-runs.md). With `SHARDPROOF_LOG=shardproof_lab=debug` the simulator logs each machine's habits and each request, which showed four causes.
+These are the last three above, and [eight more](../runs/simulator.md). With `SHARDPROOF_LOG=shardproof_lab=debug` the simulator logs each machine's habits and each request, which showed four causes.
 The table has the second of each seed's last request. The limit is a little over 300.
 
 | seed | cause | 9e9e329c | with the first fix below | with both |

@@ -2,7 +2,7 @@
 
 **How it showed.** A tenant rewound to batch N. Both stores were lost, and a restore from an earlier backup served the withdrawn proofs again. The running relay rightly posted nothing. The tenant then rewound to N + 2, and the relay posted the withdrawn N and N + 1.
 
-**Found by.** [An independent review](../review-generations.md).
+**Found by.** [An independent review](../reviews/generations.md).
 
 **Cause.** The relay compared only the generation's number with the highest that it had seen. A number does not say what a rewind withdrew.
 

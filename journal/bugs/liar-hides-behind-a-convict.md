@@ -2,7 +2,7 @@
 
 **How it showed.** One key told the first lie of a failed proof in every job, and was never named.
 
-**Found by.** An independent review of 5b42e6e. [An earlier review](../reviews.md) had found part of it.
+**Found by.** An independent review of 5b42e6e. [An earlier review](../reviews/README.md) had found part of it.
 
 **Cause.** A convict among a chunk's signers explained its failure. The audit kept one line for each worker and request, so a true answer in the next attempt erased the lie. It also looked only at the first barrier where two attempts differed, and within the tenant's allowance.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** On real processes, a worker lied at `wires` and was sent the next challenge, while the bucket refused marks. etcd was then lost, and `restore` was run. The same run asked `wires` again, got a true answer, and showed a second challenge with no verdict. That breaks P44. No proof was wrong, and nothing that anybody had been told was lost.
 
-**Found by.** [The review of the barrier](../review-barrier.md), by asking of each run's id whether a store can hold it before it holds the run.
+**Found by.** [The review of the barrier](../reviews/barrier.md), by asking of each run's id whether a store can hold it before it holds the run.
 
 **Cause.** Since [a challenge waits for etcd alone](../barrier-waits-for-etcd.md), a restore gives up each live run that it finds. But the run's own record can be among the lost commits, and two older records already had its id.
 

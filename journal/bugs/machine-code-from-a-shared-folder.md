@@ -1,6 +1,6 @@
 # Machine code was loaded from a folder that others could write
 
-**Found by** a reading of [an earlier review](../review-rows-and-inputs.md).
+**Found by** a reading of [an earlier review](../reviews/rows-and-inputs.md).
 
 **How it showed.** A compiled calculator was loaded from a folder of mode 777.
 

@@ -1,6 +1,6 @@
 # A new job waited ten seconds for workers who had gone
 
-**How it showed.** [P107 broke once](../promise-runs.md#the-failure): a reserved job took 10.9 s against its target of 10. It came 0.8 s into a term, after a long spell with no steady leader. Its first requests left 10.0 s after the workers had joined.
+**How it showed.** [P107 broke once](../runs/promise.md#the-failure): a reserved job took 10.9 s against its target of 10. It came 0.8 s into a term, after a long spell with no steady leader. Its first requests left 10.0 s after the workers had joined.
 
 **Cause.** We had suspected the bucket. But ten seconds from the first arrival is exactly how long [a new leader waits for workers](late-workers-repeat-a-barrier.md).
 Every run without an early start counted as resumed: a retry, a span, or an upload that was opened in the term before. At its first barrier, a resumed run waits for all proven workers. A worker leaves a cell that has had no leader for ten seconds, so many never came.

@@ -2,7 +2,7 @@
 
 **How it showed.** With both copies of two jobs put back, `restore` exited with 0 and a published batch was failed. One old record passed if the digest was lost or old too. A journal whose last entry had vanished went on from the one before.
 
-**Found by.** An independent review of 5b42e6e. [An earlier review](../reviews.md) had found part of it.
+**Found by.** An independent review of 5b42e6e. [An earlier review](../reviews/README.md) had found part of it.
 
 **Cause.** The digest was a record of its own, was made anew when it was missing, and did not cover journals. `restore` ignored what it said.
 

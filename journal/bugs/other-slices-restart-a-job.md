@@ -2,7 +2,7 @@
 
 **How it showed.** A worker may answer a lot with any witness, in any valid encoding. If the tenant cancelled the job and its call was repeated, the leader calculated other bytes, took them for a new witness, and started a run.
 
-**Found by.** [An independent review](../review-garage-lots-and-lending.md#low), by reading.
+**Found by.** [An independent review](../reviews/garage-lots-and-lending.md#low), by reading.
 
 **Cause.** A repeat was told only by the digest of the slices.
 

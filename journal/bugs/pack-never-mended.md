@@ -2,7 +2,7 @@
 
 **The problem.** The embedded store keeps each pack twice, and the leader should mend one copy from the other. When it read a slice for a worker, it served the second copy and left the first damaged. It also logged the sound copy as damaged. One more fault would then have lost the witness. 85404b6c does the same.
 
-[A review](../review-packs.md) saw `mended=false` in a log, after it had damaged the first copies. Its first guess was that a backup had cut the pack short, but the bug showed with no backup.
+[A review](../reviews/packs.md) saw `mended=false` in a log, after it had damaged the first copies. Its first guess was that a backup had cut the pack short, but the bug showed with no backup.
 
 **The cause.** A reader for a worker takes at most the slice's length, since a tenant's URL could once store a blob of any size. The mend reads the whole pack, and inherited that limit. So every pack counted as too long, and thus as damaged.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** A copy of etcd was restored on production's bucket and confirmed. It archived other proofs and receipts under production's numbers, and deleted its witnesses. `--confirm` also confirmed the rehearsal when it was given production's etcd.
 
-**Found by.** An independent review of 5b42e6e. [An earlier review](../reviews.md) had found part of it.
+**Found by.** An independent review of 5b42e6e. [An earlier review](../reviews/README.md) had found part of it.
 
 **Cause.** A restore went on from the metadata store that it was given, however old, and so began a second history in one bucket.
 

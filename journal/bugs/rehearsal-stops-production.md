@@ -2,7 +2,7 @@
 
 **How it showed.** Three seconds with a rehearsal's `--s3` were enough. Back on production's, it took the stores for ones that had been put back.
 
-**Found by.** An independent review of 5b42e6e. [An earlier review](../reviews.md) had found part of it.
+**Found by.** An independent review of 5b42e6e. [An earlier review](../reviews/README.md) had found part of it.
 
 **Cause.** It remembered one mark for each deployment, and a rehearsal has the same deployment and higher numbers.
 

@@ -1,6 +1,6 @@
 # One call to a rehearsal made the commands refuse production
 
-**Found by.** [The review of identity and restores](../review-restores.md), before any release had it.
+**Found by.** [The review of identity and restores](../reviews/restores.md), before any release had it.
 
 **How it showed.** The commands had the URLs of two regions, A and B. We rehearsed a restore in B, and submitted one batch there with `--url B`. From then on every command with `--url A,B` and that cache exited with `wrong_service`, without making a call. It did so with A sound and the rehearsal deleted, and again after a real `restore --replace` in B. So a drill broke the recovery that it was to prepare.
 

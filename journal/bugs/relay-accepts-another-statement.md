@@ -2,7 +2,7 @@
 
 **How it showed.** A stranger posted an old proof again, or another statement with the same roots. The relay printed `accepted` for the service's batch, or stopped. `--until` succeeded with nothing compared.
 
-**Found by.** An independent review of 5b42e6e. [An earlier review](../reviews.md) had found part of it.
+**Found by.** An independent review of 5b42e6e. [An earlier review](../reviews/README.md) had found part of it.
 
 **Cause.** The relay compared only the last root, and anybody could post.
 

@@ -1,6 +1,6 @@
 # A reorganization undid a change of price
 
-**Found by.** [A review of pay](../review-pay.md), by reading, and then on real processes.
+**Found by.** [A review of pay](../reviews/pay.md), by reading, and then on real processes.
 
 **How it showed.** A market posts at a price of 10, and restarts at 5. A run begins. The market restarts once more, and the chain then loses its last posts, back to one before the post at 10. Runs that began at prices of 10, 10 and 5 were paid 30.
 

@@ -1,6 +1,6 @@
 # A restarted relay left a withdrawn post waiting
 
-**The problem.** A post waits to be mined, its relay stops, the tenant rewinds, and a relay starts again. The new relay knew only of posts that it had sent itself, so it did not outbid the old one, and the withdrawn proof was mined. [A review](../review-generations.md) found it on real processes.
+**The problem.** A post waits to be mined, its relay stops, the tenant rewinds, and a relay starts again. The new relay knew only of posts that it had sent itself, so it did not outbid the old one, and the withdrawn proof was mined. [A review](../reviews/generations.md) found it on real processes.
 
 The same gap had three more forms: a post that was mined before the restart and undone after it, a post of a second relay on the account that has died, and a send that timed out although the node took it.
 

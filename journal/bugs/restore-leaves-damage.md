@@ -2,7 +2,7 @@
 
 **How it showed.** A damaged blob in the bucket stayed, and so did another history's proof. After an interrupted run, a plain `restore` finished it without the blobs.
 
-**Found by.** An independent review of 5b42e6e. [An earlier review](../reviews.md) had found part of it.
+**Found by.** An independent review of 5b42e6e. [An earlier review](../reviews/README.md) had found part of it.
 
 **Cause.** It compared only the names of blobs, and imported the records first.
 

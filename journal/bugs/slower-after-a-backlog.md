@@ -1,6 +1,6 @@
 # The rate is lower after a backlog than before it
 
-**Found by** a reading of [the promise runs](../promise-runs.md). The rate falls as far with no backlog.
+**Found by** a reading of [the promise runs](../runs/promise.md). The rate falls as far with no backlog.
 
 **How it showed.** `scripts/check-promises --minutes 1.5 --faults overload` keeps 48 batches in flight before its flood, and again afterwards. In three runs on 69b2e75c the rate went from 44 proofs a second to 32, from 35 to 34, and from 39 to 37.
 

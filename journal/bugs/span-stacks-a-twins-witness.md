@@ -1,6 +1,6 @@
 # A span stacked the bad witness of a twin
 
-**How it showed.** In [a check of the promises](../promise-runs.md#plain-faults-and-overload-together-on-04d9da7b), two spans of proved batches failed as `inconsistent_witness`, against P14.
+**How it showed.** In [a check of the promises](../runs/promise.md#plain-faults-and-overload-together-on-04d9da7b), two spans of proved batches failed as `inconsistent_witness`, against P14.
 
 **Cause.** A batch's witness was kept whenever the batch got a proof. But a batch can take the proof of another with the same statement, when it follows that twin or is retried. Its own witness may then be anything.
 

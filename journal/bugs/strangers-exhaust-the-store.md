@@ -2,7 +2,7 @@
 
 **How it showed.** In the simulator, with placement rigged and a store of 900 MB/s, a job took 107 s.
 
-**Found by.** [An earlier independent review](../reviews.md) noted the failure, and an independent review of 5b42e6e listed it as a bug.
+**Found by.** [An earlier independent review](../reviews/README.md) noted the failure, and an independent review of 5b42e6e listed it as a bug.
 
 **Cause.** The backstop gave copies to any number of strangers, and to honest workers at random. Nearly every copy was a download.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** After a restore, a payslip's receipt number went to another run. The worker was unpaid, and `claim` said no. Nor did a claim stand against `proved: false`, or `redone` for `used`.
 
-**Found by.** An independent review of 5b42e6e. [An earlier review](../reviews.md) had found part of it.
+**Found by.** An independent review of 5b42e6e. [An earlier review](../reviews/README.md) had found part of it.
 
 **Cause.** A run with no receipt counted as still live, and only the total earned was compared.
 

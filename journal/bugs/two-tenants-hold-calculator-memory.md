@@ -1,6 +1,6 @@
 # Two tenants could hold all the memory for calculators
 
-**Found by.** [An independent review](../review-rows-and-inputs.md).
+**Found by.** [An independent review](../reviews/rows-and-inputs.md).
 
 **How it showed.** A tenant may take half of `--calculator-memory-mib`, and a large calculator has fuel for hours. With two such calculations under way, every other batch of over 512 MiB waited. So did compiling.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** A post was mined, and the tenant withdrew its proof. The chain then dropped the block, and the node put the post back in its pool, as geth does. The relay was running, and knew that the proof was withdrawn. It offered the new proof at the market's fee, and was told that another transaction was waiting. Twelve seconds later the withdrawn proof was mined again.
 
-**Found by.** [An independent review](../review-generations.md). The earlier test undid its block with `evm_revert`, which also drops the block's transactions.
+**Found by.** [An independent review](../reviews/generations.md). The earlier test undid its block with `evm_revert`, which also drops the block's transactions.
 
 **Cause.** The relay outbid only its present offer, and forgets an offer once it is mined. A reorganization is the usual reason for a rewind, so this is no rare order of events.
 

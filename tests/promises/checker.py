@@ -1,4 +1,4 @@
-"""Holds a record against docs/promises.md:  scripts/check-promises judge FOLDER [--all]
+"""Holds a record against tests/promises/promises.md:  scripts/check-promises judge FOLDER [--all]
 
 It reads only what clients sent and got, what the harness did, and the rogues' own logs. The coordinators' logs
 give only panics, and verdicts that a disaster destroyed unread. Proofs, evidence and signatures are checked in separate processes.

@@ -1,7 +1,7 @@
 //! Compiling in a child process, which the operating system can bound.
 //!
 //! A few kilobytes of WebAssembly can make the compiler take gigabytes, in more ways than screening
-//! could refuse. `journal/review-rows-and-inputs.md` lists some.
+//! could refuse. `journal/reviews/rows-and-inputs.md` lists some.
 
 use std::io::{self, Read, Write};
 use std::os::unix::process::ExitStatusExt;

@@ -70,5 +70,5 @@ Endless recursion, an endless loop and an endless `memory.fill` each ended with 
 
 Two things are left as they are.
 
-- **A loop of `memory.grow` calls that fail uses fuel slowly.** It was still running after 90 s, where an empty loop ended after 27 s. It holds its tenant's threads and memory meanwhile. Other tenants [can now evict it](bugs/two-tenants-hold-calculator-memory.md).
+- **A loop of `memory.grow` calls that fail uses fuel slowly.** It was still running after 90 s, where an empty loop ended after 27 s. It holds its tenant's threads and memory meanwhile. Other tenants [can now evict it](../bugs/two-tenants-hold-calculator-memory.md).
 - **The seal on cached machine code has no key.** The owner and the mode are checked on the open file, and the bytes that are checked are those that are loaded. But someone who can write to the cache's folder could link to another file of the user's, if they could choose that file's content. The default folder is in the user's home.

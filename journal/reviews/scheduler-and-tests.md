@@ -4,7 +4,7 @@ The reviewer wrote none of this code. The attacks are in the scheduler's `tests/
 
 ## Attacks that work
 
-Each has [since been fixed](four-attacks.md). "Before" is the scheduler of 5ce342f under the same test.
+Each has [since been fixed](../four-attacks.md). "Before" is the scheduler of 5ce342f under the same test.
 
 **1. One job with dear chunks keeps a tenant from an idle fleet.** A job of 4 chunks, with heavy steps of 20 s, runs on 4 of 32 workers. Another tenant sends ten small jobs a second. After 30 s, 93 of its 300 jobs wait (before: 154).
 Admission divides the work in hand by the whole fleet's speed, though idle workers cannot share a request. Once the tenant's turns pass the dear job's, only `is_stuck` lets its jobs in: one in 1.5 s.

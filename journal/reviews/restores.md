@@ -4,8 +4,8 @@ Somebody who wrote none of them tried them on real processes, with circuits of a
 
 ## What did not hold
 
-- [A worker never heard that a former cell had lost its receipts](bugs/former-cell-loses-a-receipt.md), so it had no claim. That code is older. Fixed.
-- [One call to a rehearsal made the commands refuse production](bugs/rehearsal-takes-a-list-of-urls.md). Fixed.
+- [A worker never heard that a former cell had lost its receipts](../bugs/former-cell-loses-a-receipt.md), so it had no claim. That code is older. Fixed.
+- [One call to a rehearsal made the commands refuse production](../bugs/rehearsal-takes-a-list-of-urls.md). Fixed.
 - `one_backup_brings_back_every_cell_or_else_none` failed, since a restore now gives a live job a fresh run. It now expects that run to be due, and still that the former is not due twice. Nobody else has checked that change.
 
 ## What held

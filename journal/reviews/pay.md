@@ -1,15 +1,15 @@
 # A review of prices, early steps and the full replay
 
-Somebody who wrote none of it tried [prices by time](price-by-time.md), [pay for early steps](bugs/early-steps-are-unpaid.md), [the full replay](bugs/false-steps-are-paid.md) and [the hiding of secrets](bugs/messages-repeat-secrets.md) on real processes.
+Somebody who wrote none of it tried [prices by time](../price-by-time.md), [pay for early steps](../bugs/early-steps-are-unpaid.md), [the full replay](../bugs/false-steps-are-paid.md) and [the hiding of secrets](../bugs/messages-repeat-secrets.md) on real processes.
 The first half ran on 6837156b with the fixes before it, and the second on f0475630. Each run had one coordinator with its own disk as both stores, and anvil where it needed a chain. Pay was worked out apart from the market, from the receipts, the workers' records and the liars' logs.
 
 ## Finds
 
 | find | state |
 |---|---|
-| [A reorganization undid a change of price.](bugs/reorganization-undoes-a-price.md) | Fixed. |
+| [A reorganization undid a change of price.](../bugs/reorganization-undoes-a-price.md) | Fixed. |
 | `identity` repeated a key that was given in place of its file. | Fixed. |
-| One start with a fast clock dates a change of price ahead, and all later changes wait for it, though the clock is mended. With a clock a day ahead, runs that were due 20 and 30 were paid the old 2. The log still says "from now on". | Clocks are trusted, and [the manual](../docs/staking.md) now says this. To bring a change forward, the list would have to do more than grow. |
+| One start with a fast clock dates a change of price ahead, and all later changes wait for it, though the clock is mended. With a clock a day ahead, runs that were due 20 and 30 were paid the old 2. The log still says "from now on". | Clocks are trusted, and [the manual](../../docs/staking.md) now says this. To bring a change forward, the list would have to do more than grow. |
 | A token that is not hexadecimal is repeated if it stands astray on a command line. `tally` and `claim` repeat a file that is one JSON string. A node that echoes its request's headers shows a URL's password in Base64. | Left. |
 | Once in 11 starts, a job of 2^20 gates with a liar showed no third barrier within 120 s. | Not explained: its logs were not kept, and the machine's load was over 140. |
 

@@ -1,13 +1,13 @@
 # Review of making way, the last resort and early blame
 
-A tester who wrote none of it tried [making way](making-way.md), the leader as last resort, and attempts that a verdict cuts short. The programs were those of 0db82e59, with etcd and Garage, on a busy machine. No speed was judged.
+A tester who wrote none of it tried [making way](../making-way.md), the leader as last resort, and attempts that a verdict cuts short. The programs were those of 0db82e59, with etcd and Garage, on a busy machine. No speed was judged.
 
 ## Finds
 
 | what happened | |
 |---|---|
 | The check of the promises sent no true batch as slices, or straight to the bucket. The client now streams its slices with no stated length, and the check's slicer could not read them. It showed only because P30 had no case. | Fixed in the check. P30 then had 483 cases, and held. |
-| A new leader [waits less for a large fleet](takeover-pause.md), which narrows P45. With 134 proven workers back, any gap of 0.3 s between arrivals ends the wait. It used to last at least 1 s, and 5 s with a quarter of a run's signers missing. So a group that comes back half a second after the rest has its open steps asked of others. | Open. It was read from the rule and its test, and not seen on real processes. The manual now states the rule. |
+| A new leader [waits less for a large fleet](../takeover-pause.md), which narrows P45. With 134 proven workers back, any gap of 0.3 s between arrivals ends the wait. It used to last at least 1 s, and 5 s with a quarter of a run's signers missing. So a group that comes back half a second after the rest has its open steps asked of others. | Open. It was read from the rule and its test, and not seen on real processes. The manual now states the rule. |
 | The time for which a job has been held is not on record. Where all workers sat, a job that had waited 20 s waited over 60 s more after a takeover. | Open. It costs only time. |
 
 ## What held

@@ -1,6 +1,6 @@
 # An independent review of the design for calculators on the fleet
 
-This reviews the first design, as it stood at 7e568a24, against the sandbox and blame of that time. Nothing of it was built, so each finding is an argument. [The design that replaced it](calculators-on-the-fleet.md) answers each.
+This reviews the first design, as it stood at 7e568a24, against the sandbox and blame of that time. Nothing of it was built, so each finding is an argument. [The design that replaced it](../calculators-on-the-fleet.md) answers each.
 
 | question | answer |
 |---|---|

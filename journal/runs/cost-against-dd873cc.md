@@ -20,7 +20,7 @@ $bench --jobs 5 --slicing coordinator
 | the coordinator's peak memory in a backlog, MiB | 328, 342, 346 | 333, 349, 344 | +0.7% |
 
 The changes in latency and memory are within the spread of dd873cc's own runs. The coordinator's CPU was higher in every run, and the rate lower. An earlier pair of runs, with b730366, gave +5.2% for that CPU and −3.6% for the rate.
-We guess that [the second copy of a witness](bugs/witness-has-one-copy.md) causes most of it, but did not time it alone. Nothing was measured on etcd and S3, or under faults.
+We guess that [the second copy of a witness](../bugs/witness-has-one-copy.md) causes most of it, but did not time it alone. Nothing was measured on etcd and S3, or under faults.
 
 ## Again, with c22217b
 

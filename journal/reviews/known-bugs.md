@@ -11,13 +11,13 @@ The reviewer wrote the fixes of findings 1 to 4, and somebody else read them.
 | 2 | **A false claim stood.** A rehearsal has production's key, and knows none of its later runs. A worker that dialled it got a `closed` note for a live run, and `claim` then owed it answers that nobody had checked. | `a_rehearsal_gives_no_claim_for_a_run_that_is_live_in_production` failed. | Fixed in 2ab233b. Stores that may be a rehearsal's sign no such note. |
 | 3 | **A restore of damaged records left a run live with no job.** Only the run of the value that came back was ended. The other got no receipt, gave no claim, and kept all later pages of verdicts out of the archive. | A new assertion in `restore_doubts.rs` failed. A first one, which looked for a receipt, passed: the backup had one. | Fixed in 03e6442. |
 | 4 | A worker could get a `closed` note for an open upload, whose id its run then takes. If a leader's clock went back, a claim would stand for that run. | By reading. `an_open_upload_is_not_called_closed` was written after the fix. | Fixed in 2ab233b. |
-| 5 | A page of verdicts waits for the receipts of earlier runs, and a receipt waits for a damaged key without limit. So one key that nobody mends keeps all later verdicts in the metadata store. | By reading. | Open. Nothing is lost, and mending the key ends it. [A test shows it](bugs/slow-page-of-verdicts.md). |
-| 6 | Junk beyond 512 waiting replays of a circuit, or 2,048 in all, is held only in memory. Its signers go free if the leader dies during the burst. | By reading. | [Fixed since](bugs/junk-is-lost-with-its-leader.md#junk-beyond-512-replays). |
-| 7 | A lie in a proved run convicts nobody if that chunk's slice is damaged. | By reading. | Open, and [documented](../docs/market.md#when-data-is-damaged). [A test shows it](bugs/damaged-slice-frees-a-liar.md#still-open). |
-| 8 | P22 still has exceptions: 256 of a tenant's unproved runs keep their journals, or the archive is far behind. Unsolved runs now count towards the 256, though they have receipts. | By reading. | [Fixed](bugs/first-batch-refused.md). |
+| 5 | A page of verdicts waits for the receipts of earlier runs, and a receipt waits for a damaged key without limit. So one key that nobody mends keeps all later verdicts in the metadata store. | By reading. | Open. Nothing is lost, and mending the key ends it. [A test shows it](../bugs/slow-page-of-verdicts.md). |
+| 6 | Junk beyond 512 waiting replays of a circuit, or 2,048 in all, is held only in memory. Its signers go free if the leader dies during the burst. | By reading. | [Fixed since](../bugs/junk-is-lost-with-its-leader.md#junk-beyond-512-replays). |
+| 7 | A lie in a proved run convicts nobody if that chunk's slice is damaged. | By reading. | Open, and [documented](../../docs/market.md#when-data-is-damaged). [A test shows it](../bugs/damaged-slice-frees-a-liar.md#still-open). |
+| 8 | P22 still has exceptions: 256 of a tenant's unproved runs keep their journals, or the archive is far behind. Unsolved runs now count towards the 256, though they have receipts. | By reading. | [Fixed](../bugs/first-batch-refused.md). |
 | 9 | Value 0 of a witness gives `bad_request`, and no failed job, if it is beyond the modulus. | On real processes. | Left, since a file whose value 0 is not 1 is no witness. |
-| 10 | Helm keeps `SHARDPROOF_FOUND` on until the operator's first `helm upgrade`, and a rollback to revision 1 turns it on again. Compose keeps it until the second `up`. | By reading. | Open. The second step is [documented](../docs/deploying.md). |
-| 11 | After a full outage, a nameless etcd disk that is behind and shares no request with the others makes the second sound member wait for the operator. | By reading. | A [stated cost](bugs/etcd-nameless-disk.md). |
+| 10 | Helm keeps `SHARDPROOF_FOUND` on until the operator's first `helm upgrade`, and a rollback to revision 1 turns it on again. Compose keeps it until the second `up`. | By reading. | Open. The second step is [documented](../../docs/deploying.md). |
+| 11 | After a full outage, a nameless etcd disk that is behind and shares no request with the others makes the second sound member wait for the operator. | By reading. | A [stated cost](../bugs/etcd-nameless-disk.md). |
 | 12 | Letting live runs end before the upgrade from 5b42e6e is only a step in the manual. | By reading. | It keeps its known issue. |
 
 ## What held

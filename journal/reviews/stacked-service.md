@@ -1,6 +1,6 @@
 # A review of stacked witnesses in the service
 
-Somebody who wrote none of [that code](stacked-batches.md) read ca0041a8 to 7e568a24 as a worker who wants to lie unnamed or be overpaid, and as a coordinator or tenant who wants to frame a worker.
+Somebody who wrote none of [that code](../stacked-batches.md) read ca0041a8 to 7e568a24 as a worker who wants to lie unnamed or be overpaid, and as a coordinator or tenant who wants to frame a worker.
 It found no forgery, no framing, and no way past the bound on attempts.
 
 ## What was tried
@@ -25,7 +25,7 @@ The last two were judged by reading alone.
 | finding | how it was shown |
 |---|---|
 | **One worker can change a proof's bytes, unnamed and paid.** It adds `(ρ₀, ρ₀ − 1)` to a helper across two lanes, and accounts for that in its own opening. The proof verifies, and the worker saves no work. A statement's stored proof still never changes. But one that is made again, after damage or a restore, may differ though the witnesses are the same. So nothing may rest on a proof's bytes. | `a_worker_that_opens_its_own_hidden_terms_changes_the_proof_unnoticed` |
-| **An audit's sample was priced for one lane.** So a stacked tenant's allowance was up to 64 times what [the market's page](../docs/market.md#work-that-no-proof-vouches-for) states. | By reading |
+| **An audit's sample was priced for one lane.** So a stacked tenant's allowance was up to 64 times what [the market's page](../../docs/market.md#work-that-no-proof-vouches-for) states. | By reading |
 | **One damaged slice cleared colluders in other groups.** If the first table of a set that agrees could not be replayed, the audit went no further, and paid the set's other signers. | By reading |
 
 The documents no longer promise a proof's bytes (a1616ee8). The other two are fixed in 9f022e30. Their tests are `a_sample_costs_the_rows_of_all_its_lanes` and `a_table_that_cannot_be_replayed_clears_no_colluder`.

@@ -1,6 +1,6 @@
 # An independent review of the market
 
-The reviewer wrote none of this code, and compared `Market.sol`, `judge`, `market` and the owner's calls at 15ad5f0c with [staking.md](../docs/staking.md).
+The reviewer wrote none of this code, and compared `Market.sol`, `judge`, `market` and the owner's calls at 15ad5f0c with [staking.md](../../docs/staking.md).
 It was a few minutes of reading. No finding was reproduced, and no test was run.
 
 It found no way to slash a worker against a standing objection, to pay twice from sound books, or to move a stake through pay.
@@ -57,4 +57,4 @@ One judge was away while the rest accused a liar, and a restore then lost the ve
 
 A judge now replays each `*.bundle` in its folder that has no vote, even while the service is down. It trusts that file no more than one from the service, and tries a half-copied one again. The test is `a_bundle_that_is_handed_over_gets_a_vote_once_it_convicts`.
 
-That still needed a person. Judges now [hand each other bundles](judges-share-bundles.md).
+That still needed a person. Judges now [hand each other bundles](../judges-share-bundles.md).

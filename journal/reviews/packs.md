@@ -4,7 +4,7 @@ A model that wrote none of the code tried 0db82e59 on real processes: etcd, Gara
 
 ## What did not hold
 
-- **[A damaged copy of a pack was not mended](bugs/pack-never-mended.md).** It is older than these changes, and is fixed.
+- **[A damaged copy of a pack was not mended](../bugs/pack-never-mended.md).** It is older than these changes, and is fixed.
 
 ## What is documented, and has a cost
 

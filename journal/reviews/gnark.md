@@ -1,7 +1,7 @@
 # A review of the gnark frontend
 
 The reviewer wrote none of it, and tried to get a false proof: a statement that gnark's constraints allow for almost no challenge, and that the imported rows accept for some values of all their cells.
-**None was found, and no panic.** It covers [the argument](gnark-challenge.md), [the rows](gnark-rows.md), the reader and the adapters.
+**None was found, and no panic.** It covers [the argument](../gnark-challenge.md), [the rows](../gnark-rows.md), the reader and the adapters.
 
 ## By reading
 

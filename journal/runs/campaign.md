@@ -1,6 +1,6 @@
 # Runs of the fault campaign
 
-[The manual](../docs/fault-campaign.md) describes the campaign. These are its runs up to 80150ee, each on the code of its time.
+[The manual](../../docs/fault-campaign.md) describes the campaign. These are its runs up to 80150ee, each on the code of its time.
 
 ## What it found
 
@@ -8,14 +8,14 @@
 |---|---|
 | A failed batch that took its statement's proof from another batch stayed in the same run, so one run had two results. | Fixed in a7ca79a: that is a new run. |
 | A worker was paid for the run in which it was convicted. Its second answer was still being replayed when the receipt was drawn up. | Fixed in fe3d86d: the receipt waits. |
-| Lies in a run that ends before its proof is checked are never found, and are credited as `used` under `proved: false`. | Such runs are now [sampled](../docs/market.md#work-that-no-proof-vouches-for). |
+| Lies in a run that ends before its proof is checked are never found, and are credited as `used` under `proved: false`. | Such runs are now [sampled](../../docs/market.md#work-that-no-proof-vouches-for). |
 | An upload that had lost its batch to a rival was still handed to workers, unpaid, even after the batch was published. One was convicted there, in a job that had already paid it. | Fixed: that work stops when the batch is taken. Such runs fell from 4 of 839 to 0 of 795. |
 | A leader that reaches etcd never steps down. Cut off from storage alone, or from workers alone, it published nothing for the whole 12 s, beside two healthy followers. | Fixed: it now makes way after 8 s. |
 | A leader with a full disk refuses plain uploads until there is room, and keeps leading. Sliced uploads go on. | Fixed: it makes way after 8 s with less than 64 MiB of room. |
-| `/readyz` is the one answer that can be stale: two coordinators said 200 for up to 4 s. | It is a hint, as [service.md](../docs/service.md#what-a-tenant-can-rely-on) says. Other calls to the old one get no answer. |
-| One journal record that cannot be read stops recovery for every tenant. Seen only with fencing removed. | Fixed: it fails [that job alone](../docs/recovery.md#a-damaged-record). |
+| `/readyz` is the one answer that can be stale: two coordinators said 200 for up to 4 s. | It is a hint, as [service.md](../../docs/service.md#what-a-tenant-can-rely-on) says. Other calls to the old one get no answer. |
+| One journal record that cannot be read stops recovery for every tenant. Seen only with fencing removed. | Fixed: it fails [that job alone](../../docs/recovery.md#a-damaged-record). |
 
-Three checks were themselves wrong, and were replaced. [The journal](fault-campaign.md) says how.
+Three checks were themselves wrong, and were replaced. [The journal](../fault-campaign.md) says how.
 
 ## On one machine
 
@@ -31,7 +31,7 @@ The machine was shared, with a load of 60 to 120 on 32 cores. These are the auth
 | a5c2982 | 1 | 1 | 56 | 855 | 25,763 | 37 | the fourth finding |
 | d0110ae, with its fix | 1 | 1 | 55 | 830 | 24,243 | 40 | no violation |
 
-A second reviewer [added three checks](reviews.md#the-promises-after-the-last-fix) and ran one round, once, on 70be04f
+A second reviewer [added three checks](../reviews/README.md#the-promises-after-the-last-fix) and ran one round, once, on 70be04f
 with a seed drawn at random (1709729724), at a load of 30 to 45: **54 faults, 1,339 jobs, 26,259 calls and 39 verdicts, with no
 violation.** The leader stepped down once by its own choice, while two killed storage nodes were catching up.
 `shardproof-lab simulate --seeds 1000 --first 200000` kept every promise on the same code, under 16,995 faults.
@@ -111,7 +111,7 @@ the later ones, as they should. The fifth tenant was served throughout.
 
 ## With damage, on separate machines
 
-An [independent review](reviews.md#checked-storage-and-the-three-state-machines) made two records, once each, on thirteen machines: three each for coordinators, etcd and Garage,
+An [independent review](../reviews/README.md#checked-storage-and-the-three-state-machines) made two records, once each, on thirteen machines: three each for coordinators, etcd and Garage,
 two for six honest workers, one for two seats of liars, and one for the client. Four tenants sent batches of 2^14 gates. The second record began with a rolling upgrade of the coordinators.
 
 | | on 192cb5d, 8 minutes | with the review's fixes, 4 minutes |
@@ -127,13 +127,13 @@ two for six honest workers, one for two seats of liars, and one for the client. 
 | jobs that failed as `witness_lost`, each naming a damaged blob | 8 | 0 |
 | **violations** | **0** | **0** |
 
-The times with no quorum were added to both records, so Quorum was checked too. No call was refused for damage, so those refusals rest on [the single cases](../docs/fault-campaign.md#damage-one-case-at-a-time).
+The times with no quorum were added to both records, so Quorum was checked too. No call was refused for damage, so those refusals rest on [the single cases](../../docs/fault-campaign.md#damage-one-case-at-a-time).
 
 The simulator kept every promise in 30,000 seeds on 192cb5d, with 534,783 faults and 55,048 records and blobs damaged. With crashes between grouped commits, it kept them in 20,000 more.
 
 ## With the new scheduler, under both schemes
 
-An [independent review](reviews.md#the-promises-under-the-new-scheduler) made three pairs of records, once each, with seeds drawn at random, on thirteen machines laid out as above.
+An [independent review](../reviews/README.md#the-promises-under-the-new-scheduler) made three pairs of records, once each, with seeds drawn at random, on thirteen machines laid out as above.
 Two deployments shared the machines and the faults: one under PST, and one under powers of tau. Three or four tenants sent batches of 2^14 gates. About two in five had two or three witnesses.
 
 | | on bb02e59, 8 minutes | on 5efc9fd, 6 minutes | on 8858a62, 3 minutes |
@@ -151,7 +151,7 @@ Two deployments shared the machines and the faults: one under PST, and one under
 The times with no quorum were added to the records, so Quorum was checked too. Publishing paused for up to 31 s: after power loss everywhere, and once when workers had been cut from storage for 10 s,
 which is longer than that fault explains. The load was one or two jobs a second for each deployment, with plain gates only. No clock jumped and no disk filled.
 
-**The simulator found what the records did not:** [two ways for a job to hang](reviews.md#the-promises-under-the-new-scheduler). About half of the seeds below were under each scheme, and a range stops at its first failure.
+**The simulator found what the records did not:** [two ways for a job to hang](../reviews/README.md#the-promises-under-the-new-scheduler). About half of the seeds below were under each scheme, and a range stops at its first failure.
 
 | code | seeds in ranges that passed | seeds that failed |
 |---|---|---|
@@ -159,11 +159,11 @@ which is longer than that fault explains. The load was one or two jobs a second 
 | 5efc9fd | 63,000 | 733184914 under powers of tau, a hang; 733146009, a deleted mark |
 | 8858a62 | 74,000 | 735176523 and 735191895 under powers of tau, each a deleted mark |
 
-A deployment with no record yet now [outlives its marks](one-owner.md), which is what those three seeds lacked.
+A deployment with no record yet now [outlives its marks](../one-owner.md), which is what those three seeds lacked.
 
 ## With pay, events and a second checker
 
-An [independent review](reviews.md#the-promises-with-pay-and-the-new-placement) made three pairs of records, once each, with seeds drawn at random, on fourteen machines.
+An [independent review](../reviews/README.md#the-promises-with-pay-and-the-new-placement) made three pairs of records, once each, with seeds drawn at random, on fourteen machines.
 Again one deployment under each scheme shared the machines and the faults. Each had nine honest workers, three seats of liars who drew from 23 or 24 behaviours, and four tenants who sent six jobs of 2^14 gates a second.
 The second and third records began with a rolling upgrade of the coordinators.
 
@@ -197,7 +197,7 @@ More clients ran beside the recorder, and a program of the reviewer's own, which
 
 No queue filled, so that refusal was not checked. Not run: the relay, tickets, backups, and any circuit but one of plain gates.
 
-**The simulator again found what the records did not.** Half of the seeds were under each scheme, and a range went on after a failure. [The review](reviews.md#the-promises-with-pay-and-the-new-placement) has the causes, by the numbers given here.
+**The simulator again found what the records did not.** Half of the seeds were under each scheme, and a range went on after a failure. [The review](../reviews/README.md#the-promises-with-pay-and-the-new-placement) has the causes, by the numbers given here.
 
 | code | seeds | seeds that failed; those under powers of tau are marked * |
 |---|---|---|
@@ -207,7 +207,7 @@ No queue filled, so that refusal was not checked. Not run: the relay, tickets, b
 
 ## With backups, and the loss of etcd
 
-An [internal independent review](reviews.md#restore-the-digest-and-two-lanes) made two pairs of records on eb332b5, once each, with seeds drawn at random, on thirteen machines.
+An [internal independent review](../reviews/README.md#restore-the-digest-and-two-lanes) made two pairs of records on eb332b5, once each, with seeds drawn at random, on thirteen machines.
 One deployment under each scheme shared the machines and the faults. Each had seven honest workers, one of them of 9a609b1, two seats of liars, and three tenants who sent batches of 2^13 gates.
 
 | | 7 minutes | 5 minutes |
@@ -242,7 +242,7 @@ A program of the reviewer's own, which is not kept, checked what the checker lea
 
 Not run: a full disk, damage to witnesses or keys, the relay and tickets.
 
-Half of the simulator's seeds were under each scheme, and a range went on after a failure. The numbers in brackets are [the review's findings](reviews.md#restore-the-digest-and-two-lanes).
+Half of the simulator's seeds were under each scheme, and a range went on after a failure. The numbers in brackets are [the review's findings](../reviews/README.md#restore-the-digest-and-two-lanes).
 
 | code | seeds | seeds that failed |
 |---|---|---|

@@ -16,7 +16,7 @@ Ten failed. Replay one with `shardproof-lab simulate --seeds 1 --first SEED` and
 | 185090609, 301173872, 301173845 | `--stacked --cells 3` | 59, 58 and 495 s late |
 | 1000300953904, 1000301073876 | `--stacked --cells 3` | 199 and 162 s late |
 
-The late ones kept every other promise. The first three had [one cause](bugs/benched-worker-holds-a-job.md), which is fixed. The others had [three](bugs/late-seeds.md#eleven-late-seeds-on-9e9e329c), of which one is open.
+The late ones kept every other promise. The first three had [one cause](../bugs/benched-worker-holds-a-job.md), which is fixed. The others had [three](../bugs/late-seeds.md#eleven-late-seeds-on-9e9e329c), of which one is open.
 
 ## After those fixes
 
@@ -24,7 +24,7 @@ Of every 20 seeds, six were plain, six had `--scheme powers`, three `--stacked`,
 
 | code | seeds | failures |
 |---|---|---|
-| 8882c53f, with 393cc172 and e580f572 | 4,000 from 640000000 | 1000640001934 (`--stacked --cells 3`) was 22 s late, as [three cells took turns at a lone worker](bugs/late-seeds.md#still-open). |
+| 8882c53f, with 393cc172 and e580f572 | 4,000 from 640000000 | 1000640001934 (`--stacked --cells 3`) was 22 s late, as [three cells took turns at a lone worker](../bugs/late-seeds.md#still-open). |
 | b4f68905 | the next 1,750 | none |
 
 ## 100,000 on 6ca3ce1
@@ -60,10 +60,10 @@ Two tests of the model failed there, after changes to the scheduler had moved th
 | 11 | 26.5 s | 19.1 s | 17.6 s | 25.6 s |
 
 In seed 11 the crowded cell asked for nothing for over eight seconds, and lent all but two of its honest workers. Three jobs then came within four seconds. Those two machines were the only honest ones asked for 16 s.
-The failure on fc90846f looks alike: that cell had two to four honest workers from its fifth second on. By our reading, a cell asks only for the cores that clear its queue in 30 s (`CLEARING_S`), and the backlog takes the rest. That is also the test's limit, so the design left it no margin. [It is now 15 s](bugs/backlog-slows-another-cell.md).
+The failure on fc90846f looks alike: that cell had two to four honest workers from its fifth second on. By our reading, a cell asks only for the cores that clear its queue in 30 s (`CLEARING_S`), and the backlog takes the rest. That is also the test's limit, so the design left it no margin. [It is now 15 s](../bugs/backlog-slows-another-cell.md).
 
 **Seed 842027159** fails the backstop's check just after a conviction: a request of seven allowances has no copy for over 60 ms, beside an idle stranger.
-[Stretched allowances had just ended](bugs/stretch-ends-unseen.md).
+[Stretched allowances had just ended](../bugs/stretch-ends-unseen.md).
 
 ## 51,200 on 69b2e75c
 
@@ -71,6 +71,6 @@ From 842000400 on: 12,800 each for PST, powers of tau, `--stacked` and `--cells 
 
 | seeds | what happened |
 |---|---|
-| 842002264 and 842021209 with `--stacked`, 842034914 with `--scheme powers` | [An audit panicked](bugs/half-an-opening-stops-an-audit.md). All three pass with the fix. |
-| twelve with `--stacked` | Eleven [were late](bugs/stacked-job-waits-for-slow-workers.md), and 842011940 showed [a fault of the simulator](bugs/simulated-workers-miss-held-slices.md). |
-| 842027159 | [The check of the bound on waiting failed](bugs/stretch-ends-unseen.md). It passes with the fix. |
+| 842002264 and 842021209 with `--stacked`, 842034914 with `--scheme powers` | [An audit panicked](../bugs/half-an-opening-stops-an-audit.md). All three pass with the fix. |
+| twelve with `--stacked` | Eleven [were late](../bugs/stacked-job-waits-for-slow-workers.md), and 842011940 showed [a fault of the simulator](../bugs/simulated-workers-miss-held-slices.md). |
+| 842027159 | [The check of the bound on waiting failed](../bugs/stretch-ends-unseen.md). It passes with the fix. |

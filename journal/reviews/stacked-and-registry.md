@@ -1,6 +1,6 @@
 # An independent review of stacked witnesses, the registry and the new MSM
 
-The reviewer wrote none of this code. The review compared it with [protocol.md](../docs/protocol.md), [chunks.md](../docs/chunks.md) and [the contracts' page](../contracts/README.md).
+The reviewer wrote none of this code. The review compared it with [protocol.md](../../docs/protocol.md), [chunks.md](../../docs/chunks.md) and [the contracts' page](../../contracts/README.md).
 It took under an hour of reading and tests, so it is evidence and no proof.
 
 It found no forgery against a verifier, no way to frame a worker, and no liar that spoils a proof and goes unnamed.
@@ -61,7 +61,7 @@ With lanes, a discarded `open` takes its chunk's `helper` with it. `Blame::rewin
 Whether `helper` would be enough there needs an argument about the bound on attempts, which the review did not make.
 
 The last attempt now tries the proof with the true openings first, and the leader computes more only if that fails. The test is `false_openings_alone_cost_the_last_attempt_only_the_openings`.
-With lanes the earlier attempts still go back to `wires`. That costs the fleet, and is within [the bound on lies](../docs/scheduling.md#the-bound-on-lies).
+With lanes the earlier attempts still go back to `wires`. That costs the fleet, and is within [the bound on lies](../../docs/scheduling.md#the-bound-on-lies).
 
 ## What was examined
 

@@ -5,7 +5,7 @@
 Two comparisons ran on 2027-01-08, each on a fresh machine: 32 cores of an AMD EPYC without AVX-512 IFMA, and 128 GiB. The builds ran in turn, 80150ee first, with random seeds and the service's default options.
 The newer build's lab drove both through their own commands, and verified every proof. The command was `shardproof-lab bench --binaries DIR --kind payments --gates 2^22 --workers 24 --coordinators 3 --clean-jobs 3 --backlog --jobs 6`. No change was switched off by itself, so these runs do not divide the gain among them.
 
-**A mistake.** The first comparison included [the event-driven scheduler](event-driven-scheduler.md), which we expected to keep. It was taken out while the comparison ran.
+**A mistake.** The first comparison included [the event-driven scheduler](../event-driven-scheduler.md), which we expected to keep. It was taken out while the comparison ran.
 That build is called *events* below. It is 9a994f2 without some fixes to blame, calculators and pay notes. The second comparison, of the product, had time only for a shorter backlog.
 
 ## `payments`
@@ -52,7 +52,7 @@ Each cell has the runs with seeds 963815386 to 963815388. The run of 90b147a was
 
 ## Small jobs beside a registration
 
-[Two earlier runs](inputs-from-standbys.md#key-generation-still-slows-running-jobs) each had one job of 10 s. We repeated their conditions, with the same three seeds as above. Everything ran under `taskset -c 0-2`:
+[Two earlier runs](../inputs-from-standbys.md#key-generation-still-slows-running-jobs) each had one job of 10 s. We repeated their conditions, with the same three seeds as above. Everything ran under `taskset -c 0-2`:
 
 ```
 shardproof generate --kind random --gates 2^14 --seed $SEED --batches 250 --out small

@@ -1,10 +1,10 @@
 # Review of the barrier
 
-A tester who wrote none of [the change](barrier-waits-for-etcd.md) listed its promises, and tried them on real processes with etcd and Garage. The programs were those of the change just before it landed, and later f0475630's. The machine was overloaded, so no speed was judged.
+A tester who wrote none of [the change](../barrier-waits-for-etcd.md) listed its promises, and tried them on real processes with etcd and Garage. The programs were those of the change just before it landed, and later f0475630's. The machine was overloaded, so no speed was judged.
 
 ## Finds
 
-All three show a worker a second challenge in one run, with no verdict, after etcd has lost commits. [One page](bugs/lost-run-begins-again.md) has them.
+All three show a worker a second challenge in one run, with no verdict, after etcd has lost commits. [One page](../bugs/lost-run-begins-again.md) has them.
 
 | when | |
 |---|---|

@@ -1,6 +1,6 @@
 # Runs of the check of the promises
 
-These are all the runs that the independent review made of [the check](../tests/promises/README.md) since it joined the project, failures included. [The promises](../docs/promises.md) are named by their numbers.
+These are all the runs that the independent review made of [the check](../../tests/promises/README.md) since it joined the project, failures included. [The promises](../../tests/promises/promises.md) are named by their numbers.
 The machine had 32 cores, and was busy with other work. A run with no `--faults` has the plain ones.
 
 Every commit that this page names under "With the fixes", but for 1d2e3f7, was a step on the way to 1d2e3f7 and is **not in the history**. So those runs cannot be repeated on the same code.
@@ -54,7 +54,7 @@ The check's own mistakes on the way:
 
 ## With early blame, recalled slices and a strained bucket, on 6ca3ce17
 
-Somebody who wrote none of the service made these 21 runs, and [reviewed the changes](review-last-changes.md). The machine's load was between 10 and 350.
+Somebody who wrote none of the service made these 21 runs, and [reviewed the changes](../reviews/last-changes.md). The machine's load was between 10 and 350.
 
 - On 6ca3ce17, 9 runs had 60 minutes of faults or overload, 621,459 calls, 38,719 jobs, 691 faults, 36,106 verified proofs and 407 verdicts. No promise broke.
 - Before that, 10 runs had 26 minutes on an unmerged build: b4f68905 with early blame. **P50, P54 and P117 broke in two of them,** by one bug. No proof was wrong, and no job was lost.
@@ -89,7 +89,7 @@ Somebody who wrote none of the service made these 21 runs, and [reviewed the cha
 
 The two runs on 9e9e329c tried the new scene on a build that recalls no slice. In the first, the liar never lied about the damaged job, so the scene was changed. The second failed, as it should.
 
-In seed 181817, [an audit waited 20 s for each damaged chunk](bugs/audit-waits-for-each-chunk.md), so a verdict and some receipts had not come when the run ended. bba536d5 mends that.
+In seed 181817, [an audit waited 20 s for each damaged chunk](../bugs/audit-waits-for-each-chunk.md), so a verdict and some receipts had not come when the run ended. bba536d5 mends that.
 Seed 769944 had the same late receipts. Its P117 shows nothing, since the scene then removed the liar before the recall.
 
 ### What was not judged
@@ -134,7 +134,7 @@ A trial of those clients, `--seed 612489 --minutes 2 --faults kill --pace 0.3` o
 In seed 985190, a job of a tenant with a reserved share took 10.9 s of calm time beside a backlog, against its target of 10 s.
 One Garage node had been wiped and another restarted, and no cell could keep a leader until 27 s after the last fault. The job came 6 s later, 0.8 s into a new term.
 Two workers logged its first requests within 14 ms of each other, 10.0 s after they had joined that term. All the rest took 1.6 s.
-So the bucket that had just returned may have held reads of its inputs. That was not established. The likely cause, [a wait for workers who had gone](bugs/new-job-waits-for-former-workers.md), was found later and mended in 8882c53f.
+So the bucket that had just returned may have held reads of its inputs. That was not established. The likely cause, [a wait for workers who had gone](../bugs/new-job-waits-for-former-workers.md), was found later and mended in 8882c53f.
 
 ### What was not judged
 
@@ -163,7 +163,7 @@ Somebody who wrote none of the service made one run, with a fresh seed, and did 
 
 | what broke | what the record shows |
 |---|---|
-| P14 | Two spans of proved batches failed as `inconsistent_witness`. Batch 191 only ever had a bad witness. It failed, was retried, and was published with the proof of batch 190, which has the same statement. By their sizes, both spans held 191, so its bad witness seems to have been kept and stacked. [The documents](../docs/spans.md) say that a batch that repeats a statement is a span by itself. Each span was made again of its first half, and published within a second. |
+| P14 | Two spans of proved batches failed as `inconsistent_witness`. Batch 191 only ever had a bad witness. It failed, was retried, and was published with the proof of batch 190, which has the same statement. By their sizes, both spans held 191, so its bad witness seems to have been kept and stacked. [The documents](../../docs/spans.md) say that a batch that repeats a statement is a span by itself. Each span was made again of its first half, and published within a second. |
 | P8, P71 | A tenant that wants only spans had batch 205 fail just as its writes stopped. Batch 206 then stayed `queued` for 182 s, with no fault and an idle fleet, since no span passes a failed batch. It was `spanned` as soon as the tenant filled its gaps. Other tenants' batches behind a failure are proved meanwhile. Either the service or these two promises must change. |
 | P89 | The second flood had 16.2 proofs a second in its calm time, against 54.3 afterwards. It began during a blackout, which ended 28 s before the flood did, and the busy phase before it had too little calm time for a rate. So this may be a slow recovery and not the overload. The cause was not established. |
 
@@ -212,7 +212,7 @@ In the runs on 15ad5f0c and 7032c83a, Garage was a trial build of the patch of b
 | seed 303143 | P14 | The checker's mistake. Its clients had stated false public values on purpose, and it still took every `calculator_failed` for a broken promise. It now allows that code only for such a batch. The record was judged again, and held. |
 | 15ad5f0c, seed 698559 | P61 | The checker's mistake. No `span` runs in a drill, so a tenant that wants only spans had queued batches, as documented. A drill now turns spans off, and each such batch must then be proved. The seed was repeated once. |
 
-Seed 500942 had once [broken P64](cells.md), and was repeated once after that fix. P64 held. Its clients now stack witnesses too, so the timing is not the same.
+Seed 500942 had once [broken P64](../cells.md), and was repeated once after that fix. P64 held. Its clients now stack witnesses too, so the timing is not the same.
 In seed 303143 no worker calculated a lot, since the check's workers had too little memory for a calculator. Most now have more.
 
 ### The simulator
@@ -301,7 +301,7 @@ The clients now draw a circom circuit too, so a seed of an older section no long
 
 ### Marks fill a small Garage
 
-This is [fixed](bugs/marks-fill-garage.md). It was the cause of all three failures after 80150ee: seed 256502 at 6e39667, and seeds 609746 and 241407. Nothing was lost, and no answer was wrong.
+This is [fixed](../bugs/marks-fill-garage.md). It was the cause of all three failures after 80150ee: seed 256502 at 6e39667, and seeds 609746 and 241407. Nothing was lost, and no answer was wrong.
 
 Each Garage node of the check has a disk of 1.5 GB. In each of those runs the disks were full after about five minutes, and proofs stopped.
 The machine's load was not the cause. In seed 609746, Garage logged `No space left on device` for 331 s, and the batch that broke P88 took 332 s and ended in the same second.
@@ -419,7 +419,7 @@ Those that refuse writes spared evidence, so that the first failure below would 
 |---|---|---|
 | seed 81003 | P8, P50, P54, P60, P71 | New. One write of evidence failed on a full disk, and blame and receipts stood still for the rest of the term. Fixed in a03a4f7. |
 | seed 82004 | P57 | One of the lab's rogues ran out of file descriptors, and panicked. No coordinator or honest worker did. |
-| seed 82010 | P44 | The checker's mistake, [since mended](bugs/checker-misses-a-destroyed-verdict.md). The leader's log has the verdict before the second challenge, but every disk was destroyed before a client had read it. |
+| seed 82010 | P44 | The checker's mistake, [since mended](../bugs/checker-misses-a-destroyed-verdict.md). The leader's log has the verdict before the second challenge, but every disk was destroyed before a client had read it. |
 
 Another tester ran the check three times with etcd over TLS (86,172 calls), and every promise held. Three runs across the upgrade from 5b42e6e (35,748 calls) broke P34 before the coordinators were upgraded, and P31 for the setup's id, whose change is in the changelog.
 

@@ -3,8 +3,8 @@
 The reviewer wrote none of the code. It looked for lost data, wrong answers, false convictions, escaped liars and a service that stops.
 **It only read the code.** Nothing was compiled or run, so no finding has been reproduced, and the sizes below are estimates. The findings stand as they were found, before any fix.
 
-Findings 1 to 5 have since been fixed. For 3, outsiders fill at most three quarters of the wanted cores. The tests of 2 and 4 are `one_bundle_is_filed_however_many_false_lots_a_worker_has_answered` and `a_batch_that_waits_for_its_span_needs_no_worker`. For 5, see [its page](bugs/garage-deletes-a-block-put-again.md).
-So have [6](bugs/false-vote-about-a-lot.md), [7](lots-pay.md) and [the first of the low ones](bugs/other-slices-restart-a-job.md).
+Findings 1 to 5 have since been fixed. For 3, outsiders fill at most three quarters of the wanted cores. The tests of 2 and 4 are `one_bundle_is_filed_however_many_false_lots_a_worker_has_answered` and `a_batch_that_waits_for_its_span_needs_no_worker`. For 5, see [its page](../bugs/garage-deletes-a-block-put-again.md).
+So have [6](../bugs/false-vote-about-a-lot.md), [7](../lots-pay.md) and [the first of the low ones](../bugs/other-slices-restart-a-job.md).
 
 It found no wrong answer, and no way to convict an honest worker.
 
@@ -44,7 +44,7 @@ Stock Garage has this race too, at 610 s. The patch moves it to a likelier time.
 
 A fix is to renew the file's time when a put finds it there, and to let `delete_if_unneeded` leave a file that is under a minute old. Both already hold the block's lock. The block must then be queued again.
 
-**6. A false vote about a lot convicts no judge.** [staking.md](../docs/staking.md) says that a false vote convicts its judge. A vote against a true lot signs that lot's claim with any other digest.
+**6. A false vote about a lot convicts no judge.** [staking.md](../../docs/staking.md) says that a false vote convicts its judge. A vote against a true lot signs that lot's claim with any other digest.
 A `FalseLot` needs a signature over the very answer that the claim names, so no bundle fits that vote. Three judges can thus have an honest worker's ticket revoked, with no evidence against themselves. One objection still prevents the slashing.
 
 **7. A calculator gets up to 2 s a lot, for almost no pay.** Pay follows the leader's latest calculation, and the leader calculates nothing while workers answer.

@@ -1,6 +1,6 @@
 # A review of the changes since 9e9e329c
 
-Somebody who wrote none of the service read these changes against [the promises](../docs/promises.md), and ran [their check](promise-runs.md).
+Somebody who wrote none of the service read these changes against [the promises](../../tests/promises/promises.md), and ran [their check](../runs/promise.md).
 The reviewer built no Rust, so each verdict on a Rust test comes from reading it.
 
 ## What the check found
@@ -8,7 +8,7 @@ The reviewer built no Rust, so each verdict on a Rust test comes from reading it
 It gained a rolling upgrade (`--upgrade-from`), and a lie about a witness that gives read errors (`slice_of_a_lie`, P117).
 
 **An audit waited 20 s for each damaged chunk in turn.** The workers handed the liar's slices back within 0.2 s of the job's failure, but the liar was still free 90 s later. The tenant's other audits waited too, and so did their receipts.
-That broke P50, P54 and P117. The service's own tests use a store in memory, which reports damage at once. With [the fix](bugs/audit-waits-for-each-chunk.md), bba536d5, the verdict comes 21 s after the lie.
+That broke P50, P54 and P117. The service's own tests use a store in memory, which reports damage at once. With [the fix](../bugs/audit-waits-for-each-chunk.md), bba536d5, the verdict comes 21 s after the lie.
 
 ## Tests and checks that changed
 
@@ -40,7 +40,7 @@ No change showed a way to convict an honest worker, to send a challenge before i
 - **A strained bucket refuses a batch that is two or more behind a gap,** as `queue_full`, even if those between are proved.
 - **The bound on waiting assumes more:** its honest workers must keep to the limits in their downloads too. Its allowance is also eight times as long while the bucket is strained and the budget for keys is spent.
 - **A passing cut of a sound pack can count as damage,** within 10 s of a failed read of the same damaged witness.
-- **Keys can still fill a narrow link under overload,** as [its own entry](strained-bucket.md) says. bd1d0bc5 may help, but that run was not repeated. It is against P89 and P115, and the check's keys are too small to show it.
+- **Keys can still fill a narrow link under overload,** as [its own entry](../strained-bucket.md) says. bd1d0bc5 may help, but that run was not repeated. It is against P89 and P115, and the check's keys are too small to show it.
 
 ## What was not tried
 

@@ -1,10 +1,10 @@
 # Earlier figures
 
-This was the page on performance, up to 86b3402. Each figure names its commit, and none is from the present code: [those are here](../docs/performance.md).
+This was the page on performance, up to 86b3402. Each figure names its commit, and none is from the present code: [those are here](../../docs/performance.md).
 
 ## Against Groth16
 
-A circom user would otherwise run Groth16. `scripts/against-groth16` compares the CPU of one proof on the [five benchmark circuits](../circuits/README.md).
+A circom user would otherwise run Groth16. `scripts/against-groth16` compares the CPU of one proof on the [five benchmark circuits](../../circuits/README.md).
 
 - Groth16 is ark-groth16 0.6, built for the processor with its assembly, on one thread. It pays for proving alone.
 - Shardproof pays for a whole job through the service with one worker: slicing, transfer, proving, combining and verifying.
@@ -26,7 +26,7 @@ A circom user would otherwise run Groth16. `scripts/against-groth16` compares th
 | `poseidon` | 20.4 (`--O2`) | 3.4 (`--O1`) | 0.17 | 7.7 (`--O1`) | 0.38 | 1.35 |
 
 The rows of one witness are medians of three alternating runs at b280edb, at a load of 40 to 60 on 32 cores, under the default setup. Those of eight (`--witnesses 8`) are **one run** each.
-[results/against-groth16.jsonl](../results/against-groth16.jsonl) has them all.
+[results/against-groth16.jsonl](../../results/against-groth16.jsonl) has them all.
 
 | aim, on every circuit | |
 |---|---|
@@ -35,11 +35,11 @@ The rows of one witness are medians of three alternating runs at b280edb, at a l
 | no AVX-512, eight witnesses: at most 1 | met |
 
 With one witness and no AVX-512, Groth16 is cheaper on `sha256`, and level on `payments`.
-Groth16's proofs are also zero-knowledge, and much cheaper to verify. [journal/against-groth16.md](against-groth16.md) has the method's limits.
+Groth16's proofs are also zero-knowledge, and much cheaper to verify. [journal/against-groth16.md](../against-groth16.md) has the method's limits.
 
 ## Under attack
 
-The [scenarios](../docs/benchmark.md#scenarios) on 24 real workers, before and after the [scheduler](../docs/scheduling.md) and blame were rewritten (new: 12dd2d4; its later fixes were not timed on real workers).
+The [scenarios](../../docs/benchmark.md#scenarios) on 24 real workers, before and after the [scheduler](../../docs/scheduling.md) and blame were rewritten (new: 12dd2d4; its later fixes were not timed on real workers).
 Each cell is **one run**, on an idle 32-core machine with the portable kernel, where T is 2.4 to 2.8 s.
 **They are smaller than the targets ask:** 2^20 gates and 2 to 12 jobs, where the targets are for 2^22 and 20.
 
@@ -65,10 +65,10 @@ SHARDPROOF_KERNEL=portable scripts/figures NAME --seed 1 -- --gates 2^20 --warmu
 - In the first three rows the new scheduler marked all eight attackers unresponsive and none faulty, and the last third of the jobs took 0.91 to 1.05 times as long as the first.
 - The slowest job of `spoilers` and `sleepers` is worse than before. In `cheater` the old run's liar was convicted with no failed attempt, and the new one's cost an attempt; one lie each says little.
 - **Hedging's 3% of a clean job's CPU is not shown.** 3.5% of a clean run's requests were hedges, against 1.2% before. Their CPU was not measured apart; the whole job's was 5% lower.
-- **`market` was not measured** on real workers with the new scheduler. [results/attacks.jsonl](../results/attacks.jsonl) has every run.
+- **`market` was not measured** on real workers with the new scheduler. [results/attacks.jsonl](../../results/attacks.jsonl) has every run.
 
-In the [fleet simulator](../docs/benchmark.md#the-simulator-as-a-model), with 256 workers, 2^25 gates and 20 jobs, T is 2.1 s. **These are a model's figures**, and
-it gives both schedulers the new blame. [results/fleet-simulator.jsonl](../results/fleet-simulator.jsonl) has every scenario, on 24 workers too.
+In the [fleet simulator](../../docs/benchmark.md#the-simulator-as-a-model), with 256 workers, 2^25 gates and 20 jobs, T is 2.1 s. **These are a model's figures**, and
+it gives both schedulers the new blame. [results/fleet-simulator.jsonl](../../results/fleet-simulator.jsonl) has every scenario, on 24 workers too.
 
 | scenario | old: median, slowest | new: median, slowest | |
 |---|---|---|---|
@@ -80,14 +80,14 @@ it gives both schedulers the new blame. [results/fleet-simulator.jsonl](../resul
 | `sleepers` | 11.3 s, 14.5 s | 4.9 s, 15.0 s | met |
 | `market`, 300 jobs: p99 over the ideal queue's | 1.88 | 1.84 | **missed**: the target is 1.5 |
 | the same on 24 workers, on three seeds | 1.79, 1.92, 2.52 | 1.59, 1.73, 1.86 | **missed** |
-| [the worst tactic found](fleet-simulator.md#the-search), by a third that never lies | no proof in 40 s | slowest 11.0 s, by claiming a slow link and falling silent; 5.4 s in a new search at bb02e59, which mends that | met, after the fix |
+| [the worst tactic found](../fleet-simulator.md#the-search), by a third that never lies | no proof in 40 s | slowest 11.0 s, by claiming a slow link and falling silent; 5.4 s in a new search at bb02e59, which mends that | met, after the fix |
 
 ## On one machine
 
 `scripts/figures NAME` (last in adb0a20; `scripts/compare` has replaced it) runs each row, and `--list` shows its `bench` command. Each is **one run** on a 32-core AMD EPYC (Zen 5) with
 AVX-512 IFMA, whose speed drifts by a fifth with its host's other guests. The 2^22 rows are of 44cb50c, and the rest of 56b307f, before the
-[planner was rewritten](market-tail.md). Other work ran beside the rows marked *busy*, and a little beside the rest.
-[results/one-machine.jsonl](../results/one-machine.jsonl) has these runs and the earlier and worse ones, with their seeds.
+[planner was rewritten](../market-tail.md). Other work ran beside the rows marked *busy*, and a little beside the rest.
+[results/one-machine.jsonl](../../results/one-machine.jsonl) has these runs and the earlier and worse ones, with their seeds.
 Every proof verified, blame was exact, and nobody was convicted where nobody lied.
 
 | name | T | measured | target | |
@@ -137,13 +137,13 @@ run measures without faults. These are all the full runs; two more were stopped 
 | 4f65067; builds and tests began after capacity was measured | 13 | 0.70 | 3.9 | **11.5** | 6.2 | 11.9 | 11.7 | 8.2 to 10.6 | 10.1 µs |
 | 44cb50c | 11 | 0.89 | 3.7 | **9.8** | 7.3 | 11.6 | 11.5 | 6.6 to 10.2 | 11.4 µs |
 
-Times are in seconds. [The results](../results/one-machine.jsonl) have each tenant's p50 and p99.
+Times are in seconds. [The results](../../results/one-machine.jsonl) have each tenant's p50 and p99.
 
 **The target is not met reliably.** The new planner raised the capacity without faults by a fifth (1.40 to 1.71 jobs a second, one short run each), and the load is a
 share of that, so the later rows also carry more jobs. The cause of the miss is queueing. Every job brings a straggler and the loss of a
 tenth of the fleet, so a burst of jobs is a burst of faults, and the fleet then finishes 12 to 24% fewer jobs than its capacity. At that rate seed 11's longest
 burst alone makes a queue of 4 to 6 s in any order, and a job that shares the fleet takes about 3 s more. The old and new planners were not run alternately, and one seed differs by
-2.6 s between the last two commits; we cannot tell how much of that is the machine. Small tenants now share the wait, [by design](market-tail.md#who-waits-out-a-burst).
+2.6 s between the last two commits; we cannot tell how much of that is the machine. Small tenants now share the wait, [by design](../market-tail.md#who-waits-out-a-burst).
 
 ## Where a gate's time goes
 
@@ -171,16 +171,16 @@ opening have full-size scalars whatever the witness, and they set the floor.
 | decoding a shard and a basis, once for each worker | 70 | 115 | 95 |
 | slicing, in the client or the coordinator | 29 | 99 | 29 |
 | taking over at the last grid, from the slice alone | 193 | 356 | 190 |
-| localization's three checks on one chunk alone (8 ms of pairings, which blame [shares among chunks](blame-at-scale.md)) | 136 | 172 | 162 |
+| localization's three checks on one chunk alone (8 ms of pairings, which blame [shares among chunks](../blame-at-scale.md)) | 136 | 172 | 162 |
 | bytes a gate in the shard | 24 | 194 | 24 |
 | bytes a gate in the slice | 0.031 | 38 | 0.005 |
 
 A chunk of 2^17 replies with 30,665 bytes over 9 barriers. Combining takes 1.5 ms a proof for 8 chunks,
 12 ms for 256 and 44 ms for 1,024, on one thread. A worker process that proves one `random` chunk of 2^17
 peaks at 91 MiB (`shardproof-lab bench --gates 2^17 --chunk-size 2^17 --workers 1`). One that has been given
-other chunks as well keeps their decoded keys only [if they keep coming back](lean-workers.md), up to its `--memory-size`.
+other chunks as well keeps their decoded keys only [if they keep coming back](../lean-workers.md), up to its `--memory-size`.
 
-[journal/fast-chunks.md](fast-chunks.md) has the way here, and [kernels.md](../docs/kernels.md) the arithmetic.
+[journal/fast-chunks.md](../fast-chunks.md) has the way here, and [kernels.md](../../docs/kernels.md) the arithmetic.
 
 ## Against the baseline
 
@@ -191,7 +191,7 @@ does not show what those two are worth.
 ### The last code
 
 The baseline and 44cb50c ran in turn, three times each, with a new seed for each pair. Each cell is the median and the range.
-[results/baseline-last.jsonl](../results/baseline-last.jsonl) has every run, and every proof verified.
+[results/baseline-last.jsonl](../../results/baseline-last.jsonl) has every run, and every proof verified.
 
 ```
 scripts/figures NAME... --binary BASELINE --binary target/release/shardproof-lab --repeats 3 -- OPTIONS
@@ -241,7 +241,7 @@ shardproof-lab bench --gates 2^20 --warmups 1 --jobs 3 --seed SEED --workers 16 
     --yardstick-runs 0 --clean-jobs 2 --scenario straggler|cheater|crash
 ```
 
-Each cell is the median of the three runs, and their range. [results/baseline.jsonl](../results/baseline.jsonl)
+Each cell is the median of the three runs, and their range. [results/baseline.jsonl](../../results/baseline.jsonl)
 has every run. All 90 timed proofs verified, and the one liar of each `cheater` run was convicted, and nobody else.
 
 | | baseline | 7c7d031 | ratio |
@@ -294,10 +294,10 @@ The work is `rollup`, 2^25 gates in chunks of 2^16, unless a row says otherwise.
 cuts were made of one or two gates fewer. A job is timed from the witness's
 first byte until the client has the proof, which it then verifies. The client slices, so a 1 GiB witness travels as about 1 MB.
 **That is this circuit's luck**: the slices of `random` are 38 bytes a gate, and were not tried here.
-Numbers name the records in [results/separate-machines](../results/separate-machines), which have every job, the
-commit and the flags. Each is one run. [benchmark.md](../docs/benchmark.md#on-separate-machines) says how to repeat them.
+Numbers name the records in [results/separate-machines](../../results/separate-machines), which have every job, the
+commit and the flags. Each is one run. [benchmark.md](../../docs/benchmark.md#on-separate-machines) says how to repeat them.
 
-There were two clusters. The first ran the old planner, and the second the [new one](leader-cost.md) on slower machines.
+There were two clusters. The first ran the old planner, and the second the [new one](../leader-cost.md) on slower machines.
 **Compare times only within a cluster.**
 
 ### The first cluster, up to 56b307f
@@ -354,14 +354,14 @@ The most anonymous memory sampled in a coordinator was 548 MiB.
 - The new planner made no clean job measurably faster, and the median job of a backlog was slower with it.
 - One coordinator's machine was slow: a fixed task took it 2.8 s, and the others 1.1 and 0.7 s. It led runs 24, 25, 28 and 29, and 27 after the kill,
   when the median went from 3.5 to 4.4 s. Runs 34 and 35 had the same leader. Runs 37 to 39 had two coordinators.
-- In runs 38 and 39 many writes to the stores took half a second. [The cause is not certain](scale.md#a-second-cluster-and-a-control).
+- In runs 38 and 39 many writes to the stores took half a second. [The cause is not certain](../scale.md#a-second-cluster-and-a-control).
 - The 64 workers and the 8 paced tenants were not run again.
 
-![Every timed job of every run](latencies.svg)
+![Every timed job of every run](../latencies.svg)
 
 ### Where a job's time goes
 
-![The parts of a clean job](phases.svg)
+![The parts of a clean job](../phases.svg)
 
 | milliseconds, medians | 256 workers (12) | 866 workers (18) | 1,000 workers, 1,024 chunks (23) | 256 workers (25) | 1,000 on 256 machines (30) | and 1,024 chunks (34) | and the old planner (35) |
 |---|---:|---:|---:|---:|---:|---:|---:|
@@ -390,7 +390,7 @@ On the same machines the new planner **halves the core's time**. With the defaul
 **that is not shown**: workers that share machines make the job longer, which flatters the 16%, and the 30% sets a slower leader against a faster cluster's job.
 The control's 30% is close to the first cluster's 28%, which suggests that 16% is the nearer figure. The leader's CPU on all threads hardly fell.
 
-**Relays are not built**: the core's time went to planning, [which they would not take away](leader-cost.md).
+**Relays are not built**: the core's time went to planning, [which they would not take away](../leader-cost.md).
 On the first cluster one leader carried 8 tenants many times over, but from about 500 workers on a 2^25-gate job got no faster.
 
 ### A sizing model
@@ -442,7 +442,7 @@ So 10,000 workers, enough for several times as many jobs, would need tenants div
 
 ## Full-size runs before the quintic layout
 
-The circuit is [`payments`](../circuits/README.md), at 33 million gates. There are 128 workers of two cores and mixed speed, 20 to 180 ms away, and three coordinators on etcd and Garage.
+The circuit is [`payments`](../../circuits/README.md), at 33 million gates. There are 128 workers of two cores and mixed speed, 20 to 180 ms away, and three coordinators on etcd and Garage.
 All tenants share one machine of eight cores. Times run from a batch's first byte until its proof is fetched. Every proof verified.
 
 | | measured | aim | |
@@ -461,17 +461,17 @@ All tenants share one machine of eight cores. Times run from a batch's first byt
 | † Blame for one liar | 0.2 to 0.8 s, and once 1.8 s | 1 s | met in 22 of 23 |
 | † 2^28 gates as eight witnesses, with stragglers and a liar | 16.6 to 19.6 s; no worker or coordinator above 0.9 GiB | 30 s, 4 GiB | met |
 
-† Measured before workers had [two lanes](two-lanes.md), and not repeated. The slowest 15% of workers were then slowed by waiting. In the other rows they use no AVX-512.
+† Measured before workers had [two lanes](../two-lanes.md), and not repeated. The slowest 15% of workers were then slowed by waiting. In the other rows they use no AVX-512.
 
-![Where the time went](results/1-full-size.svg)
+![Where the time went](../results/1-full-size.svg)
 
 In the runs marked †, a clean job spent 0.55 s before its first request, 1.2 s in the first barrier while the tenant slices, 2.1 s in the other nine, 0.15 s between them, and 0.2 s on publishing.
 In `market` each job also replaces a tenth of the fleet. Most of its slowest jobs came in two bursts, one of eight jobs in six seconds and one that met a liar and the leader's death.
-[Results](results.md#attacks-on-one-machine) has a dozen more attacks, on a smaller fleet. The fleet's use counts CPU, and includes a backlog's filling and draining. One tenant machine slices only 1.3 jobs a second, and no run had several.
+[Results](../results.md#attacks-on-one-machine) has a dozen more attacks, on a smaller fleet. The fleet's use counts CPU, and includes a backlog's filling and draining. One tenant machine slices only 1.3 jobs a second, and no run had several.
 
 ## What did the fixes cost?
 
-The full-size figures above are from before [the fixes to 5b42e6e](README.md#bugs), and the [changelog of that time](changes-to-80150ee.md) lists what each of those costs.
+The full-size figures above are from before [the fixes to 5b42e6e](../README.md#bugs), and the [changelog of that time](../changes-to-80150ee.md) lists what each of those costs.
 
 These are from real processes on one machine of 32 cores, with the embedded stores and the imitated internet. The two commits ran in turn, three times each. A run's figure is the median of its ten jobs.
 
@@ -485,7 +485,7 @@ These are from real processes on one machine of 32 cores, with the embedded stor
 Three runs cannot tell the 5.5% of the first row from noise: the two slow runs also waited longest for the host's CPUs. CPU for each gate is unchanged.
 **That comparison left out etcd and S3,** where the fixes cost most: in 61c72ef each barrier waits for a mark in the bucket, which adds about 0.6 s a job in the model, and all slices pass through the leader.
 
-These are from before that wait, and from [the simulator's model](../docs/benchmark.md#the-simulator-as-a-model)
+These are from before that wait, and from [the simulator's model](../../docs/benchmark.md#the-simulator-as-a-model)
 of 2^25 gates on 128 workers, and not from real processes. b301047 was a step on the way to 1d2e3f7, and is not in the history.
 
 | | 5b42e6e | b301047 | `shardproof-lab simulate-fleet` |
@@ -495,7 +495,7 @@ of 2^25 gates on 128 workers, and not from real processes. b301047 was a step on
 
 ## The manual's table for one witness of 2^25 gates
 
-These are the latest runs at full size, made with [`bench --join --kind payments --gates 2^25`](../docs/benchmark.md#on-separate-machines). They are older than 80150ee, and so older than the quintic layout and the wait for a mark at each barrier. Rows marked † are from 880fe85 and a016ee2, and the others from e342fde.
+These are the latest runs at full size, made with [`bench --join --kind payments --gates 2^25`](../../docs/benchmark.md#on-separate-machines). They are older than 80150ee, and so older than the quintic layout and the wait for a mark at each barrier. Rows marked † are from 880fe85 and a016ee2, and the others from e342fde.
 
 The fleet was 128 rented two-core workers of mixed speed, 20 to 180 ms away, with three coordinators on etcd and Garage. All tenants shared eight cores. Times run from a batch's first byte until its proof is fetched. Every proof verified.
 

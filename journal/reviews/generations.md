@@ -1,15 +1,15 @@
 # A review of generations
 
-Somebody who wrote none of [generations](generations.md) used them as a sequencer would, on real processes. The binaries were built just before 7c263e1d landed, from the same relay and ledger. The circuit had one gate, `--recent-batches` was 1, and most tenants started at batch 1,204,331.
+Somebody who wrote none of [generations](../generations.md) used them as a sequencer would, on real processes. The binaries were built just before 7c263e1d landed, from the same relay and ledger. The circuit had one gate, `--recent-batches` was 1, and most tenants started at batch 1,204,331.
 
 ## What did not hold
 
 | find | now |
 |---|---|
-| [A post that a reorganization undid was mined again,](bugs/undone-post-is-mined-again.md) with its withdrawn proof | fixed |
-| [After a restore had lost a rewind,](bugs/later-rewind-hides-a-lost-one.md) a rewind to a higher batch made the relay post withdrawn proofs | fixed |
+| [A post that a reorganization undid was mined again,](../bugs/undone-post-is-mined-again.md) with its withdrawn proof | fixed |
+| [After a restore had lost a rewind,](../bugs/later-rewind-hides-a-lost-one.md) a rewind to a higher batch made the relay post withdrawn proofs | fixed |
 | A follower gets one `forked` for two rewinds. If it dropped only what the present generation withdrew, as the manual said, it kept the first rewind's proofs | the manual is corrected |
-| A post waits, its relay stops, the tenant rewinds, and the relay starts again. It does not outbid the post, which was mined ten seconds later. It then said so, and posted nothing | [fixed](bugs/restarted-relay-leaves-a-withdrawn-post.md) |
+| A post waits, its relay stops, the tenant rewinds, and the relay starts again. It does not outbid the post, which was mined ten seconds later. It then said so, and posted nothing | [fixed](../bugs/restarted-relay-leaves-a-withdrawn-post.md) |
 | `rewind --generation 4294967295` is taken, and the tenant can never start or rewind again | fixed |
 | `restore` prints "1204335 batches are archived" for a tenant that has four | fixed |
 | A witness that is arriving during a rewind gets `unavailable`, which blames other uploads. Its next try gets `forked` | the message names the rewind |
