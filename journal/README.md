@@ -1,7 +1,27 @@
 # The journal
 
 Why things are as they are: each problem, the options with their numbers, and what failed. The entries
-are not kept up to date with the code; [`docs/`](../docs) is. Several cite `scripts/figures`, which was last in adb0a20.
+are not kept up to date with the code; [`docs/`](../docs) is. One that a later entry has replaced says so in its first line.
+Several cite `scripts/figures`, which was last in adb0a20.
+
+## The decisions that matter
+
+| question | answer |
+|---|---|
+| [Which proof system?](proof-system.md) | A sum-check over rows with multilinear commitments on BN254. Workers' messages are small and add up, and Ethereum verifies the result. |
+| [What does a worker compute?](chunk-function.md) | A pure, total function of one request, which carries all its challenges. So anybody can take over, and anybody can judge. |
+| [Which setup?](public-setup.md) | The public powers of tau, with an opening that works in chunks. Users hold no ceremony, and pay a third of PST's gas. |
+| [How does a batch get large?](stacked-witnesses.md) | Many witnesses of a small circuit share one key and one proof, so nobody compiles a giant circuit. |
+| [How are liars bounded?](settle-for-good.md) | Prove optimistically, and blame only when a proof fails. What blame has checked stays settled. Replicas cost more than they saved. |
+| [What does blame cost?](frugal-blame.md) | One replay for each liar, however many chunks it had. |
+| [How is the coordinator built?](coordinator.md) | As a core with no I/O and one way to recover, which a simulator runs under seeded faults. |
+| [How is scheduling made safe?](backstop.md) | Placement may be fooled. A small backstop under it bounds every wait. Two schedulers that were argued safe both fell. |
+| [Where is the truth kept?](bugs/etcd-loss-loses-published-proofs.md) | In etcd, and again in the bucket's marks. The bucket alone can rebuild etcd. |
+| [What does a barrier wait for?](barrier-waits-for-etcd.md) | One commit in etcd. Only what a client or worker is told waits for the bucket. |
+| [How do several machines lead?](cells.md) | Each leads a cell, which is a whole deployment with its own tenants. They share the stores and the fleet. |
+| [Who calculates witnesses?](the-tape.md) | Whoever has the inputs, from a tape of circom's WebAssembly that runs in vector lanes. |
+
+[The target](the-target.md) has every run on separate machines, and what each showed to be the bottleneck.
 
 ## The proof
 
@@ -52,7 +72,6 @@ are not kept up to date with the code; [`docs/`](../docs) is. Several cite `scri
 | [scheduler](scheduler.md) | How is a worker kept from gaining time, and which heuristics were worth keeping? |
 | [keys-under-churn](keys-under-churn.md) | Why did churn make the store the bottleneck, and which of twenty changes mended it? |
 | [two-lanes](two-lanes.md) | Why was a backlog's first proof late, and may a worker run two steps at once? |
-| [earlier-figures](runs/earlier-figures.md) | What did earlier commits measure, on one machine and on up to 866? |
 | [backstop](backstop.md) | What bounds a wait when placement is not safe, and how did one rule cause a storm of hedges? |
 | [hedging](hedging.md) | When is a request given to a second worker, and how did the first rule feed on noise? |
 | [market-tail](market-tail.md) | Why did jobs queue on a half-idle fleet, and who should wait out a burst? |
@@ -157,7 +176,6 @@ are not kept up to date with the code; [`docs/`](../docs) is. Several cite `scri
 | [benchmark](benchmark.md) | How are faults made to strike, and how do we know that they did? |
 | [imitated-internet](imitated-internet.md) | How does one machine show what a real network would, and how are commits with different formats compared? |
 | [against-groth16](against-groth16.md) | How do real circom circuits get into the benchmark, and where do we lose to Groth16? |
-| [baseline](runs/baseline.md) | What did the first working service measure? |
 | [scale](scale.md) | What limits a job on hundreds of machines, and does one leader suffice? |
 | [soak](soak.md) | What grows in half an hour of the market, and what did not level off? |
 | [one-owner](one-owner.md) | How does a bucket get one owner, when is a blob believed lost, and why did the inventory stay? |
@@ -170,51 +188,60 @@ are not kept up to date with the code; [`docs/`](../docs) is. Several cite `scri
 | [market-rig](market-rig.md) | How do thousands of workers and 64 tenants run on one machine? |
 | [suite-time](suite-time.md) | Where does the time of the tests and of the edit loop go? |
 | [undoing-the-stores-fixes](undoing-the-stores-fixes.md) | Do the tests of the stores' fixes fail without them? |
-| [against-80150ee](runs/against-80150ee.md) | What has the service gained since 80150ee? |
 | [the-target](the-target.md) | What stops 64 rollups from sharing 1,000 workers? |
-| [baseline-fleet](runs/baseline-fleet.md) | How long do plain rows, JSON inputs and 2^30 gates take on 256 distant cores? |
-| [promise-runs](runs/promise.md) | What did each run of the check of the promises find? |
-| [simulator-runs](runs/simulator.md) | Which of 97,100 fresh seeds failed? |
-| [reviews](reviews/README.md) | What did each independent review up to 80150ee find, and what became of it? |
-| [review-tape](reviews/tape.md) | Does a tape give the WebAssembly's bytes, and what can its hints cost a leader? |
-| [review-known-bugs](reviews/known-bugs.md) | What did an independent review find in the fixes since 80150ee, and in the tests that changed? |
-| [review-rows-and-inputs](reviews/rows-and-inputs.md) | What did another find in the quintic layout and the calculators? |
-| [review-stacked-and-registry](reviews/stacked-and-registry.md) | What did one find in stacked witnesses, the registry and the MSM? |
-| [review-fleet-calculators](reviews/fleet-calculators.md) | What did one find in the first design for calculators on the fleet? |
-| [review-cells](reviews/cells.md) | What did one find in cells? |
-| [review-market](reviews/market.md) | What did one find in the market and its contract? |
-| [review-spans](reviews/spans.md) | What did one find in spans? |
-| [review-noir](reviews/noir.md) | What did one find in the lowering of Noir? |
-| [review-market-and-manual](reviews/market-and-manual.md) | What did one find by running attacks on the market, and by following the manual? |
-| [review-arithmetic](reviews/arithmetic.md) | What did one find in the kernels, slicing, the cage and the patch to Garage? |
-| [stacked-service-review](reviews/stacked-service.md) | What did one find in the blame and pay of stacked runs? |
-| [review-garage-lots-and-lending](reviews/garage-lots-and-lending.md) | What did one find in Garage's patch, lots, lending and the autoscaler? |
-| [review-scheduler-and-tests](reviews/scheduler-and-tests.md) | Which hostile workers beat the event-driven scheduler? |
-| [review-last-bugs](reviews/last-bugs.md) | What did one find in five fixes for lost data and wrong answers? |
-| [review-last-changes](reviews/last-changes.md) | What did one find in the changes since 9e9e329, and in the tests that they changed? |
 | [mutants](mutants.md) | Which changes to the core, the ledger and the verifier does no test notice? |
 | [fault-campaign](fault-campaign.md) | What did checking every promise against a record of calls find? |
-| [campaign-runs](runs/campaign.md) | What did each run of the campaign do, and which planted bugs did it catch? |
 | [results](results.md) | What did each recorded comparison of commits measure? |
 | [changes-to-80150ee](changes-to-80150ee.md) | What did each fix up to 80150ee change, and cost? |
-| [review-replaced-tests](reviews/replaced-tests.md) | Is each test that was replaced after dd873cc as strict as before? |
-| [review-pay](reviews/pay.md) | What did an independent test find in prices, early steps and the full replay? |
-| [review-restores](reviews/restores.md) | Did the changes to identity, restores and takeovers hold? |
-| [review-barrier](reviews/barrier.md) | Did the barrier's promises hold on real processes? |
-| [review-generations](reviews/generations.md) | What did an independent review find in starts and rewinds? |
-| [review-deletion](reviews/deletion.md) | What did an independent review find in deletion, and in the check for a restored etcd? |
-| [review-packs](reviews/packs.md) | Did the single pack, the filter of statements and the relay's nodes hold on real processes? |
-| [review-gnark](reviews/gnark.md) | Could an independent search get a false proof from the gnark frontend? |
-| [review-fleet](reviews/fleet.md) | What did an independent test find in making way, the last resort and early blame? |
-| [review-deletion](reviews/deletion.md) | What did an independent test find in deletion, retention and usage? |
-| [review-fleet](reviews/fleet.md) | Did making way, the last resort and early blame keep the promises? |
-| [review-tape](reviews/tape.md) | Could an independent test make a tape give other bytes? |
-| [review-packs](reviews/packs.md) | Did the single pack, the filter of statements and the relay's nodes hold? |
 | [weakened-promises](weakened-promises.md) | Which promises had become weaker, and which came back? |
-| [cost-against-dd873cc](runs/cost-against-dd873cc.md) | What do the fixes since dd873cc cost in speed? |
 | [taped-load](taped-load.md) | How do 32 cores try the traffic of 1,000 workers, with no change to the service? |
 | [where-the-time-goes](where-the-time-goes.md) | What does a full-size job wait for under the target's load, and how far is that from the limit? |
 | [build-time](build-time.md) | Why did one crate take six minutes to check, and how are old formats tested without building them? |
+
+## Runs
+
+| entry | the question |
+|---|---|
+| [earlier-figures](runs/earlier-figures.md) | What did earlier commits measure, on one machine and on up to 866? |
+| [baseline](runs/baseline.md) | What did the first working service measure? |
+| [against-80150ee](runs/against-80150ee.md) | What has the service gained since 80150ee? |
+| [baseline-fleet](runs/baseline-fleet.md) | How long do plain rows, JSON inputs and 2^30 gates take on 256 distant cores? |
+| [promise](runs/promise.md) | What did each run of the check of the promises find? |
+| [simulator](runs/simulator.md) | Which of 97,100 fresh seeds failed? |
+| [campaign](runs/campaign.md) | What did each run of the campaign do, and which planted bugs did it catch? |
+| [cost-against-dd873cc](runs/cost-against-dd873cc.md) | What do the fixes since dd873cc cost in speed? |
+
+## Reviews
+
+[reviews/](reviews/README.md) opens with those up to 80150ee. These came later.
+
+| entry | the question |
+|---|---|
+| [tape](reviews/tape.md) | Does a tape give the WebAssembly's bytes, and what can its hints cost a leader? |
+| [known-bugs](reviews/known-bugs.md) | What did an independent review find in the fixes since 80150ee, and in the tests that changed? |
+| [rows-and-inputs](reviews/rows-and-inputs.md) | What was found in the quintic layout and the calculators? |
+| [stacked-and-registry](reviews/stacked-and-registry.md) | What was found in stacked witnesses, the registry and the MSM? |
+| [fleet-calculators](reviews/fleet-calculators.md) | What was found in the first design for calculators on the fleet? |
+| [cells](reviews/cells.md) | What was found in cells? |
+| [market](reviews/market.md) | What was found in the market and its contract? |
+| [spans](reviews/spans.md) | What was found in spans? |
+| [noir](reviews/noir.md) | What was found in the lowering of Noir? |
+| [market-and-manual](reviews/market-and-manual.md) | What was found by running attacks on the market, and by following the manual? |
+| [arithmetic](reviews/arithmetic.md) | What was found in the kernels, slicing, the cage and the patch to Garage? |
+| [stacked-service](reviews/stacked-service.md) | What was found in the blame and pay of stacked runs? |
+| [garage-lots-and-lending](reviews/garage-lots-and-lending.md) | What was found in Garage's patch, lots, lending and the autoscaler? |
+| [scheduler-and-tests](reviews/scheduler-and-tests.md) | Which hostile workers beat the event-driven scheduler? |
+| [last-bugs](reviews/last-bugs.md) | What was found in five fixes for lost data and wrong answers? |
+| [last-changes](reviews/last-changes.md) | What was found in the changes since 9e9e329, and in the tests that they changed? |
+| [replaced-tests](reviews/replaced-tests.md) | Is each test that was replaced after dd873cc as strict as before? |
+| [pay](reviews/pay.md) | What did an independent test find in prices, early steps and the full replay? |
+| [restores](reviews/restores.md) | Did the changes to identity, restores and takeovers hold? |
+| [barrier](reviews/barrier.md) | Did the barrier's promises hold on real processes? |
+| [generations](reviews/generations.md) | What did an independent review find in starts and rewinds? |
+| [deletion](reviews/deletion.md) | What did an independent review find in deletion, and in the check for a restored etcd? |
+| [packs](reviews/packs.md) | Did the single pack, the filter of statements and the relay's nodes hold on real processes? |
+| [gnark](reviews/gnark.md) | Could an independent search get a false proof from the gnark frontend? |
+| [fleet](reviews/fleet.md) | What did an independent test find in making way, the last resort and early blame? |
 
 ## Bugs
 

@@ -1,3 +1,5 @@
+*Partly replaced by [one pack](one-pack.md) and [bodies only in doubt](bodies-only-in-doubt.md). The changes to Garage stand.*
+
 # Fewer and cheaper PUTs
 
 **The problem.** One cell at 3.9 stacked batches a second kept each Garage node at 1.1 cores. A job of 39 chunks made 34 PUTs: 10.3 of replies, 9.4 of slices, 8.6 marks, 4 for the archive and 2 of its proof.

@@ -1,3 +1,5 @@
+*Replaced by [blame without replicas](settle-for-good.md). Neither guard is left.*
+
 # Guards: when optimism runs out
 
 **Problem.** Colluders who lie one at a time force a rerun each. The starting design put that at 52

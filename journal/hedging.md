@@ -1,3 +1,5 @@
+*Partly replaced by [the backstop](backstop.md) and [earlier hedges](earlier-hedges.md).*
+
 # Hedging and placement
 
 **Problem.** A job has about nine barriers, and each waits for its slowest worker. One worker that

@@ -1,3 +1,5 @@
+*Partly replaced by [one brake for keys](one-brake-for-keys.md).*
+
 # A budget for keys
 
 **The problem.** [The target](the-target.md#all-of-it) collapsed once 744 cold workers had joined. Downloads filled the stores, which made requests late, and each late request went to one more worker without its keys.

@@ -1,3 +1,5 @@
+*Its conclusion is replaced by [cells](cells.md), which do divide the tenants among leaders.*
+
 # A thousand workers on one thread
 
 **Problem.** At 1,000 workers the leader's core was busy for 28% of a job ([scale](scale.md)). Beyond a fifth we had said that

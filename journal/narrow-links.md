@@ -1,3 +1,5 @@
+*Partly replaced: [a tenant's uploads now overlap](uploads-overlap.md).*
+
 # Uploads over a narrow link
 
 **The problem.** On real links, five batches that were sent at once all came out together after 31 s. TCP shares a

@@ -1,3 +1,5 @@
+*Partly replaced by [marks that hold the records](bugs/etcd-loss-loses-published-proofs.md). The inventory, shelves and provisional restores are gone.*
+
 # One owner for a bucket, and absence as a suspicion
 
 ## The problem

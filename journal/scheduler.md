@@ -1,3 +1,5 @@
+*Replaced by [a backstop under plain placement](backstop.md), and by [the event-driven scheduler](event-driven-scheduler.md).*
+
 # A scheduler that believes no worker
 
 **Problem.** Workers who signed nothing false could hold a job for as long as they liked. One that reconnected every 50 ms was never late, and a

@@ -1,3 +1,5 @@
+*Partly replaced: [a challenge now waits for digests and signatures in etcd](barrier-waits-for-etcd.md), and not for bodies or marks.*
+
 # Blame without replicas
 
 ## The problem

@@ -1,3 +1,5 @@
+*With the public setup, this is replaced by [stacked witnesses](stacked-witnesses.md).*
+
 # Several witnesses through the service
 
 **The problem.** Nobody can compile a flat circom circuit of 2^25 gates and make its witness in 90 s. A team makes eight

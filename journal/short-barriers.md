@@ -1,3 +1,5 @@
+*Replaced: [a barrier now waits for etcd alone](barrier-waits-for-etcd.md).*
+
 # Shorter waits between barriers
 
 **The problem.** Under load, 200 to 500 ms passed between a barrier's last answer and the next request. Five things came in turn: the PUT of the replies, the commit of their record, the end of the previous mark, a commit of the next mark's name, and that mark's PUT and LIST.

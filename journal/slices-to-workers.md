@@ -1,3 +1,5 @@
+*Partly replaced by [one pack](one-pack.md).*
+
 # From the tenant's first slice to the worker's first instruction
 
 **The problem.** On separate machines, a batch of eight witnesses was stored as 1,896 objects in 14 to 22 s, because only slices under 64 KiB
