@@ -1,5 +1,7 @@
 # Calculators on the fleet
 
+**Replaced by [no-lots](no-lots.md).**
+
 ## The problem
 
 A batch of JSON inputs was [calculated](calculators.md) by its tenant or by the leader. For 2^25 gates of `payments` that took the leader over 20 core-seconds, which is as much as the whole proof takes the fleet.

@@ -15,7 +15,7 @@ class Record:
 
     def __init__(self, folder):
         accepted, slips = defaultdict(dict), Counter()
-        steps, lots, self.payslips = defaultdict(dict), defaultdict(set), defaultdict(set)
+        steps, self.payslips = defaultdict(dict), defaultdict(set)
         for line in (folder / "earnings.jsonl").read_text().splitlines():
             try:
                 entry = json.loads(line)
@@ -24,9 +24,6 @@ class Record:
             if "answered" in entry:
                 run, answers = entry["answered"]
                 steps[run] |= {(chunk, request): cost for chunk, request, cost in answers}
-            if "calculated" in entry:
-                run, firsts = entry["calculated"]
-                lots[run] |= {(first, 0) for first in firsts}
             if "note" not in entry:
                 continue
             note = entry["note"]["note"]
@@ -39,12 +36,11 @@ class Record:
                 self.payslips[run].add(cost)
         # The cost of all the answers that were accepted, or of the best payslip.
         self.worth = slips | Counter({run: sum(it.values()) for run, it in accepted.items()})
-        # The cost of the steps, and the number of the lots, that it has answered and no note accepts.
+        # The cost of the steps that it has answered and no note accepts.
         self.unconfirmed = {}
-        for run in [*steps, *lots]:
+        for run in steps:
             known = {(chunk, request) for chunk, _, request in accepted[run]}
-            cost = sum(cost for it, cost in steps[run].items() if it not in known)
-            self.unconfirmed[run] = cost, len(lots[run] - known)
+            self.unconfirmed[run] = sum(cost for it, cost in steps[run].items() if it not in known)
 
 
 class Auditor:
@@ -52,8 +48,8 @@ class Auditor:
         self.stage, self.cases = stage, Counter()
         # By worker and run, in core-microseconds; and each run's price, in wei for one of those.
         self.by_contract, self.by_hand, self.prices = defaultdict(Counter), defaultdict(Counter), {}
-        # By run, the digest of the receipt that was paid, and the cost of one lot in it.
-        self.digests, self.lot_costs, self.feed, self.most = {}, Counter(), set(), Counter()
+        # By run, the digest of the receipt that was paid.
+        self.digests, self.feed, self.most = {}, set(), Counter()
         # By worker, the wei that it has had for receipts that nobody has, less its later pay.
         self.forgotten = Counter()
 
@@ -78,15 +74,12 @@ class Auditor:
         for digest, receipt in ((it["digest"], it["receipt"]) for it in self.receipts()):
             run = receipt["run"]
             self.digests.setdefault(run, digest)
-            if receipt["steps"][-1:] == ["calculate"]:
-                self.lot_costs[run] = receipt["costs"][-1]
             for account in receipt["workers"] if run not in seen else []:
                 barriers = [it["barrier"] for it in account["lines"] if it["credit"] in EARNED]
                 worker, cost = account["worker"], sum(receipt["costs"][it] for it in barriers)
                 sums[worker.lower()] += cost
                 if run not in self.prices:
                     self.by_contract[worker.lower()][run] = cost
-                    self.cases["lots"] += sum(receipt["steps"][i] == "calculate" for i in barriers)
             seen.add(run)
             self.prices.setdefault(run, 1000 * price)
         tally = self.stage.json(f"tally --from 0 --signer {self.stage.signer}", *self.files())
@@ -143,8 +136,7 @@ class Auditor:
         worth, total = record.worth, paid + self.by_hand[worker]
         # A restore has lost their last notes, so the worker's own list must bear their receipts out.
         for run in self.unannounced(record, worker):
-            steps, lots = record.unconfirmed.get(run, (0, 0))
-            worth[run] += min(steps + lots * self.lot_costs[run], max(paid[run] - worth[run], 0))
+            worth[run] += min(record.unconfirmed.get(run, 0), max(paid[run] - worth[run], 0))
         wrong = {run: (worth[run], total[run]) for run in worth | total if worth[run] != total[run]}
         assert not wrong, f"{name}'s record and its pay differ: {wrong}"
         wei = sum(cost * self.prices[run] for run, cost in paid.items())

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Each honest worker must be paid exactly what its own record says, whatever happens.
 
-Two cells prove batches with lots, beside liars, three judges and a market, behind a bad node.
+Two cells prove batches, beside liars, three judges and a market, behind a bad node.
 Each act has kills, a backup and a restore, and ends with an audit. Between two acts the price
 changes, or the market's books are lost or come back from a backup.
 """
@@ -20,7 +20,7 @@ from stage import JUDGES, TENANTS, Stage, token, until
 
 PRIME = 21888242871839275222246405745257275088548364400416034343698204186575808495617
 HONEST = ("honest0", "honest1", "honest2")
-LIES = ("lie:open", "false-lot", "garbage")
+LIES = ("lie:open", "lie:wires", "garbage")
 
 
 def public(x):
@@ -50,7 +50,7 @@ def submit(stage, tenant, stop):
         elif status == 404:
             xs = range(100 * batch + 2, 100 * batch + 10)
             body = {
-                "inputs": [{"x": x, "spin": 300_000} for x in xs],
+                "inputs": [{"x": x} for x in xs],
                 "public": [it for x in xs for it in public(x)],
             }
             ask("PUT", f"{batch}/stated-inputs?circuit={stage.circuits[tenant]}", body)
@@ -79,7 +79,6 @@ def play(stage, rng, act):
     stage.node.behind = 0
     stop.set()
     until("each batch is published", lambda: not any(it.is_alive() for it in senders))
-    time.sleep(305)  # The receipt for lots that were out when their leader died can take five minutes.
 
 
 def main(stage, rng, acts):
@@ -121,7 +120,7 @@ def main(stage, rng, acts):
         stage.start_market(price)
         for name, worker in honest.items():
             auditor.check(name, worker)
-    assert auditor.cases["lots"] and auditor.cases["claims"], "too little has happened"
+    assert auditor.cases["claims"], "too little has happened"
 
 
 if __name__ == "__main__":

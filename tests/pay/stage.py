@@ -111,9 +111,9 @@ class Stage:
         self.start("coordinator", words)
         self.await_leaders()
         self.commands["coordinator"].remove("--found")
-        shutil.copy(HERE / "slow.circom", self.dir)
-        self.run("slow.circom --r1cs --wasm", program=REPO / "node_modules/.bin/circom2")
-        words = """register --circuit slow.r1cs --calculator slow_js/slow.wasm --witnesses 16
+        shutil.copy(HERE / "chain.circom", self.dir)
+        self.run("chain.circom --r1cs --wasm", program=REPO / "node_modules/.bin/circom2")
+        words = """register --circuit chain.r1cs --calculator chain_js/chain.wasm --witnesses 16
             --chunk-size 64 --token"""
         self.circuits = {it: self.json(words, token(it))["id"] for it in TENANTS}
 

@@ -716,11 +716,6 @@ class Record:
             "of over 255": sum(self.statements[key[0]]["witnesses"] > 255 for key in self.to_verify),
             "spans of several batches": len(self.long_spans),
             "machines rented": sum(line["role"] == "rented" for line in self.of["worker"]),
-            "verdicts on lots": sum(verdict["step"] == "calculate" for _, verdict in self.verdicts.values()),
-            "lots in workers' notes": sum(line.get("lots", 0) for line in self.of["observed"]),
-            "unproved receipts with lots": sum(
-                not receipt["proved"] and "calculate" in receipt.get("steps", ()) for receipt in receipts
-            ),
             "proofs of Noir programs": sum(
                 any("--program" in call["call"] for call in self.sent.get(key[0], ())) for key in self.to_verify
             ),

@@ -326,13 +326,6 @@ def cancelled_under_a_span(r):
     everywhere(r, call, ["spanned"], state="failed", failure={"code": "cancelled", "reason": "so"})
 
 
-def wrong_lot(r):
-    known = dict(verdict(r))
-    next(each for each in r.lines if each.get("address") == known["worker"])["behaviour"] = "false-lot"
-    for entry in (entry for call in calls(r, "verdicts") for entry in call["reply"] if entry == known):
-        entry.update(step="calculate", batch=10**4)
-
-
 def unchecked(r):
     receipt(r, lambda receipt, _: receipt["workers"][0]["lines"][0].update(credit="unchecked"))
 
@@ -508,7 +501,6 @@ DOCTORS = {
     "P34": lambda r: refusal(r, simple(r), "internal", 500),
     "P35": lambda r: add(r, simple(r), op="trespass"),
     "P36": frame,
-    "P36 for the wrong lot": wrong_lot,
     "P37": spoil_bundle,
     "P38": lambda r: listed(r, honest(r), state="faulty"),
     "P39": lambda r: add(r, calls(r, "verdicts", lambda c: c["who"] == "market")[0], start=0, reply=[]),

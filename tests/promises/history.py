@@ -496,10 +496,6 @@ class History(View):
                     if re.search("lie:|false-selectors", behaviour)
                     else ()
                 )
-                if behaviour == "false-lot" and any(
-                    receipt["steps"][line["barrier"]] == "calculate" for line in worker["lines"]
-                ):
-                    self.fail("P106", f"receipt {number} has a line for a false lot of {address[:10]}", call)
                 for_lies = {
                     line["credit"]
                     for line in (worker["lines"] if paid else ())

@@ -144,7 +144,7 @@ export class Client {
 
   /**
    * Like `submit`, but the service calculates the witnesses.
-   * With `public`, the public values that the inputs must give in turn, workers calculate them and so see them.
+   * With `public`, the public values that the inputs must give in turn, the job fails if they give any others.
    */
   async submitInputs(
     circuit: string,

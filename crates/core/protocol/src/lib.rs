@@ -18,7 +18,7 @@ pub use claim::{Measure, Promised, Settled, Shortfall};
 pub use note::{Accepted, Closed, Note, Payslip, Says, SignedNote, Stamp, Terms};
 pub use receipt::SignedReceipt;
 pub use reconciliation::{Owed, Reconciliation};
-pub use session::{Commission, Dropped, Hello, Order, Recall, Report, Source};
+pub use session::{Dropped, Hello, Order, Recall, Report, Source};
 pub use shardproof_accountable::{
     Acquittal, Address, Bundle, Evidence, FalseLot, Id, Identity, JobName, Judge, Lot, ReplayError,
     Reply, Request, Said, Signature, Verdict, Workbench, WrongInput, try_bundle,

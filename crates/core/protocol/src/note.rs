@@ -104,12 +104,7 @@ impl Accepted {
         Self(chunk, barrier, Self::name(request))
     }
 
-    /// The lot that begins with this witness. It has one line at most, so its request is given as zero.
-    pub fn lot(first: u16, barrier: u32) -> Self {
-        Self(first.into(), barrier, 0)
-    }
-
-    /// Whether [`Self::lot`] may have made it.
+    /// Whether it may be a lot, whose request earlier versions gave as zero.
     pub fn is_lot(self) -> bool {
         self.2 == 0
     }

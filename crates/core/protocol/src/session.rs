@@ -1,5 +1,5 @@
 //! What a coordinator and a worker say to each other. While a session lasts, each
-//! [`Order::Assign`] or [`Order::Calculate`] is answered by exactly one [`Report::Reply`] or [`Report::Dropped`].
+//! [`Order::Assign`] is answered by exactly one [`Report::Reply`] or [`Report::Dropped`].
 
 use std::io::{Read, Seek, SeekFrom};
 use std::sync::Arc;
@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use shardproof_digest::Digest;
 
-use crate::{Id, Lot, Reply, Request};
+use crate::{Id, Reply, Request};
 
 /// Where an input can be had.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -21,22 +21,6 @@ pub struct Source {
     pub key: String,
     /// Its length.
     pub bytes: u64,
-}
-
-/// A lot, with all that it takes to calculate it.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Commission {
-    /// What the reply signs.
-    pub lot: Lot,
-    /// A JSON array, with an input for each witness.
-    pub inputs: Bytes,
-    /// The calculator's, and then each shard's.
-    pub sources: Vec<Source>,
-}
-
-impl Commission {
-    /// The longest answer, which a report can carry. A longer one is not signed.
-    pub const MAX_ANSWER_BYTES: usize = 512 << 10;
 }
 
 /// One piece of a slice, or of a key, that the coordinator has lost.
@@ -53,9 +37,6 @@ pub struct Recall {
 impl Recall {
     /// Only a slice's last piece is shorter.
     pub const PIECE_BYTES: usize = 256 << 10;
-    /// In place of a slice, it asks for the digests of the run's lots that the worker has answered.
-    /// Each of those then names its signed answer, laid out like a [`FalseLot`](crate::FalseLot).
-    pub const LOTS: Digest = Digest([0; 32]);
 
     /// Reads the piece from its slice. It is empty if that fails.
     pub fn read(&self, slice: Option<impl Read + Seek>) -> Bytes {
@@ -76,9 +57,7 @@ pub enum Order {
     /// [reads](Request::reads), in order.
     #[allow(missing_docs, reason = "the fields are named")]
     Assign { request: Arc<Request>, priority: u64, sources: Vec<Source> },
-    /// Runs beside all steps, at a lower priority. A worker that finds no witness drops it.
-    Calculate(Box<Commission>),
-    /// A lot is dropped, and so is a request that has not started. One that has is answered.
+    /// A request that has not started is dropped. One that has is answered.
     #[allow(missing_docs, reason = "the fields are named")]
     Cancel { request: Digest },
     /// Shards and bases to fetch behind assigned inputs, and to decode if memory allows.
@@ -160,7 +139,7 @@ pub enum Report {
 /// Why a request will not be answered. None of these is signed, so none is a fault.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Dropped {
-    /// It was told not to, or has made no witness of a lot's inputs.
+    /// It was told not to.
     Cancelled,
     /// It could not get an input.
     InputUnavailable,

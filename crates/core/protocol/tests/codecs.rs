@@ -14,8 +14,8 @@ use shardproof_laws::values::scalar;
 use shardproof_protocol::api::SliceHeader;
 use shardproof_protocol::wire::pb;
 use shardproof_protocol::{
-    Address, Commission, Dropped, Evidence, FalseLot, Hello, Id, Identity, JobName, Lot, Order,
-    Recall, Reply, Report, Request, Said, Signature, Source, Ticket,
+    Address, Dropped, Evidence, FalseLot, Hello, Id, Identity, JobName, Lot, Order, Recall, Reply,
+    Report, Request, Said, Signature, Source, Ticket,
 };
 use shardproof_prover::{Input, InputKind, Inputs, Place, Query, Scheme};
 use shardproof_verifier::Wiring;
@@ -146,11 +146,6 @@ fn orders() {
     on_the_wire(pb::ToWorker::into_order).round_trips(prop_oneof![
         (request_with(source), any::<u64>()).prop_map(|((request, sources), priority)| {
             Order::Assign { request: request.into(), priority, sources }
-        }),
-        (lot(), blob(), source()).prop_map(|(lot, inputs, like)| {
-            let named = [&lot.calculator].into_iter().chain(&lot.shards);
-            let sources = named.map(|&digest| Source { digest, ..like.clone() }).collect();
-            Order::Calculate(Commission { lot, inputs, sources }.into())
         }),
         digest().prop_map(|request| Order::Cancel { request }),
         vec(source(), 0..3).prop_map(|sources| Order::Prefetch { sources }),

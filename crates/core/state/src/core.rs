@@ -19,10 +19,8 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha12Rng;
 use shardproof_accountable::{Commits, Durable};
 use shardproof_capacity::Sizing;
-use shardproof_digest::Digest;
-use shardproof_protocol::api::{Drain, Drained};
 use shardproof_protocol::{
-    Address, Commission, Hello, Id, Order, Reply, Report,
+    Address, Hello, Id, Order, Report,
     api::{ApiError, Overview},
 };
 use shardproof_scheduler::{Scheduler, Standing, Tuning, Vouched};
@@ -33,7 +31,6 @@ use crate::{
     fleet::{self, Fleet, SessionId},
     instruments::Instruments,
     ledger::{self, Circuits, Ledger, Limits},
-    lots::{self, Lots},
     panics::{Handling, Panic},
     proving::{self, Next, Proving, Rules, Task},
     records::{ArchiveBatch, BatchContents, Convict, Due, Records, key, put},
@@ -76,8 +73,6 @@ pub enum Action {
     Archive(ArchiveBatch),
     /// One of this tenant's jobs changed its state.
     Changed(String),
-    /// The lot with this digest is over. Its reply has not been examined.
-    LotEnded(Digest, Option<Reply>),
 }
 
 /// The folders of the blob store that are in use. An id that is missing here, but had a folder
@@ -108,7 +103,6 @@ pub struct Core {
     ledger: Ledger,
     fleet: Fleet,
     proving: Proving,
-    lots: Lots,
     instruments: Option<Arc<dyn Instruments>>,
     /// Each with the commit that a mark must hold by then. Only a new challenge needs one.
     moves: Commits<(u64, Next)>,
@@ -151,7 +145,6 @@ impl Core {
             instruments: rules.instruments.clone(),
             trail: Trail::new(rules.mark_lag),
             proving: Proving::recover(now, rules, rng.random(), records.proving),
-            lots: Lots::default(),
             moves: Commits::default(),
             challenges: VecDeque::new(),
             dismissals: Commits::default(),
@@ -184,7 +177,6 @@ impl Core {
         self.ledger.at(self.now);
         self.fleet.at(self.now);
         self.proving.at(self.now);
-        self.lots.at(self.now);
         self
     }
 
@@ -229,43 +221,8 @@ impl Core {
 
     /// Takes what a worker says. That of a session which is over is ignored.
     pub fn report(&mut self, session: SessionId, report: Report) {
-        if let Some(report) = self.lots.report(session, report) {
-            self.fleet.report(session, report, &mut self.proving);
-        }
+        self.fleet.report(session, report, &mut self.proving);
         self.route();
-    }
-
-    /// Gives each lot to a worker, for at most `patience`. Each ends in an [`Action::LotEnded`].
-    /// Returns whether any worker takes lots like these now.
-    pub fn offer_lots(&mut self, lots: &[Arc<Commission>], patience: Time) -> bool {
-        self.lots.offer(lots, patience);
-        self.review_lots();
-        lots.first().is_some_and(|it| self.lots.has_any_like(&it.lot))
-    }
-
-    /// A batch of this tenant has come to nothing while its lots were offered.
-    pub fn lots_were_in_vain(&mut self, tenant: String) {
-        self.lots.settled(tenant, None);
-    }
-
-    /// [`Fleet::drain`], but a worker that calculates a lot is not idle either.
-    pub fn drain(&mut self, drain: Drain) -> Result<Drained, ApiError> {
-        let mut drained = self.fleet(|fleet| fleet.drain(drain))?;
-        self.review_lots();
-        drained.idle.retain(|worker| !self.lots.are_with(worker));
-        Ok(drained)
-    }
-
-    fn review_lots(&mut self) {
-        if !self.lots.is_idle() {
-            let (mut all, suspects) = (self.fleet.candidates(), self.proving.suspects());
-            let suspects = BTreeSet::from_iter(suspects);
-            let has_room = self.proving.has_room_for_false_lots();
-            all.iter_mut()
-                .for_each(|it| it.is_ready &= has_room && !suspects.contains(&it.session.worker));
-            self.lots.review(all);
-            self.route();
-        }
     }
 
     /// These workers have moved to other cells, so neither this leader nor the next waits for them.
@@ -305,7 +262,6 @@ impl Core {
             self.ledger.pause(self.proving.pauses());
             self.proving.review_key_recalls(|key| self.fleet.scheduler.holders_of(key));
             self.proving(Proving::tick);
-            self.review_lots();
             self.archive();
             self.fleet.follow_demand(&self.ledger);
             let held = self.proving.hold_back(self.ledger.limits().recent_batches);
@@ -452,11 +408,6 @@ impl Core {
                 self.proving_said(event);
             } else if let Some(event) = self.fleet.next_event() {
                 self.fleet_said(event);
-            } else if let Some(event) = self.lots.next_event() {
-                self.actions.push(match event {
-                    lots::Event::Order(session, order) => Action::Order(session, order),
-                    lots::Event::Ended(lot, reply) => Action::LotEnded(lot, reply),
-                });
             } else if let Some(next) = self.next_move() {
                 self.proving.proceed(next);
             } else if let Some(convict) = self.dismissals.next_durable() {
@@ -490,8 +441,7 @@ impl Core {
             }
             Recovered(spec, manifest) => self.proving.take_over(spec, manifest),
             AwaitsKey(run) => self.proving.recall_progress(run),
-            LotsSettled(tenant, paid) => self.lots.settled(tenant, paid),
-            PaidApart(upload, tab) => self.proving.pay_apart(upload, tab),
+            PaidApart(upload) => self.proving.pay_apart(upload),
             Opened(spec, public) => self.proving.start_early(spec, public),
             SliceStored { upload, number, slice } => self.proving.add_slice(upload, number, slice),
             Abandoned(upload) => self.proving.stop_early(upload),

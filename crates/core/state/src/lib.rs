@@ -10,7 +10,6 @@ pub mod fleet;
 pub mod instruments;
 pub mod keys;
 pub mod ledger;
-mod lots;
 pub mod needs;
 pub mod panics;
 pub mod proofs;

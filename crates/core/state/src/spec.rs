@@ -7,7 +7,7 @@ use shardproof_protocol::{Id, JobName};
 use shardproof_prover::CutKey;
 
 use crate::keys;
-use crate::records::{Calculated, Statement, Stored};
+use crate::records::{Statement, Stored};
 use crate::time::Time;
 
 /// The circuit and the witnesses of one run.
@@ -30,8 +30,6 @@ pub struct RunSpec {
     /// The time whose price it is paid at: when its id was drawn. Only a run that is about to be
     /// recorded is sure to have it.
     pub began: Time,
-    /// The lots that it pays for. Only a run that is about to be recorded has any.
-    pub calculated: Option<Arc<Calculated>>,
 }
 
 /// What a live job reads from the blob store.

@@ -5,7 +5,6 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::sync::{Arc, OnceLock, Weak};
 use std::{process::Child, time::Duration};
 
-use rustix::time::{ClockId, clock_gettime};
 use shardproof_circuit::Witness;
 use wasmtime::Trap;
 
@@ -150,11 +149,6 @@ pub(crate) fn side_by_side<H: FnMut(usize, &Input) -> Result<Witness, Error>>(
         work();
     });
     results.into_iter().filter_map(OnceLock::into_inner).collect()
-}
-
-/// The CPU time of this thread.
-pub(crate) fn thread_time() -> Duration {
-    Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).expect("it is positive")
 }
 
 fn unwanted() -> Error {

@@ -7,14 +7,13 @@ mod frames;
 
 use std::io::{self, BufWriter, Write};
 use std::process::{Child, ChildStdin, ChildStdout, ExitCode};
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use shardproof_circuit::Witness;
 
 use self::frames::Frames;
-use crate::batch::{side_by_side, thread_time};
+use crate::batch::side_by_side;
 use crate::compiler::{self, MachineCode};
 use crate::taping::Taping;
 use crate::{Bounds, Error, Input, Interest, Wanted, module::check_len};
@@ -31,7 +30,6 @@ pub struct Caged {
     code: Arc<MachineCode>,
     sizes: Sizes,
     taping: Option<Arc<Taping>>,
-    runs_tape: bool,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -58,12 +56,7 @@ impl Caged {
         let Some(code) = MachineCode::compile(wasm, threads, wanted, bounds)? else {
             return Ok(None);
         };
-        Ok(Some(Self {
-            sizes: Cage::start(&code, wanted)?.1,
-            code: code.into(),
-            taping: None,
-            runs_tape: true,
-        }))
+        Ok(Some(Self { sizes: Cage::start(&code, wanted)?.1, code: code.into(), taping: None }))
     }
 
     /// Has its module traced in a child, once it has given a witness. That may take so many `bytes`,
@@ -74,12 +67,7 @@ impl Caged {
 
     /// Whether it runs a tape by now.
     pub fn has_tape(&self) -> bool {
-        self.runs_tape && self.taping.as_ref().is_some_and(|it| it.tape().is_some())
-    }
-
-    /// The same, but that it runs no tape. It may still start a trace.
-    pub fn untaped(&self) -> Self {
-        Self { runs_tape: false, ..self.clone() }
+        self.taping.as_ref().is_some_and(|it| it.tape().is_some())
     }
 
     /// See [`OwnCalculator::confirms`](crate::OwnCalculator::confirms).
@@ -89,7 +77,7 @@ impl Caged {
         witness: &Witness,
         wanted: &Wanted,
     ) -> Result<bool, Error> {
-        let again = || Ok(self.in_one_child(wanted)(0, input)?.0);
+        let again = || self.in_one_child(wanted)(0, input);
         self.taping.as_ref().map_or(Ok(true), |it| it.confirms(witness, again))
     }
 
@@ -99,60 +87,25 @@ impl Caged {
     }
 
     /// Like [`Calculator::calculate`](crate::Calculator::calculate), with a child for each thread.
-    /// With the witnesses comes the CPU time of them all.
     pub fn calculate(
         &self,
         inputs: &[Input],
         threads: usize,
         wanted: &Wanted,
-    ) -> Result<(Vec<Witness>, Duration), Error> {
-        let (taped, time) = self.run_tape(inputs, threads, wanted);
-        let (taped, micros) = (&taped, &AtomicU64::new(time.as_micros() as u64));
+    ) -> Result<Vec<Witness>, Error> {
+        let taped =
+            &self.taping.as_ref().map(|it| it.run(inputs, threads, wanted)).unwrap_or_default();
         let hand = || {
             let mut one = self.in_one_child(wanted);
-            move |number: usize, input: &Input| {
-                if let Some(Some(witness)) = taped.get(number) {
-                    return Ok(witness.clone());
-                }
-                let (witness, time) = one(number, input)?;
-                micros.fetch_add(time.as_micros() as u64, Relaxed);
-                Ok(witness)
+            move |number: usize, input: &Input| match taped.get(number) {
+                Some(Some(witness)) => Ok(witness.clone()),
+                _ => one(number, input),
             }
         };
-        let witnesses = side_by_side(inputs, threads, wanted, || (), hand)?;
-        Ok((witnesses, Duration::from_micros(micros.load(Relaxed))))
+        side_by_side(inputs, threads, wanted, || (), hand)
     }
 
-    fn run_tape(
-        &self,
-        inputs: &[Input],
-        threads: usize,
-        wanted: &Wanted,
-    ) -> (Vec<Option<Witness>>, Duration) {
-        self.taping
-            .as_ref()
-            .filter(|_| self.runs_tape)
-            .map(|it| it.run(inputs, threads, wanted))
-            .unwrap_or_default()
-    }
-
-    /// Gives the witness of each numbered input, with at most one child. It must stay on one thread.
-    pub fn one_at_a_time(
-        &self,
-        wanted: &Wanted,
-    ) -> impl FnMut(usize, &Input) -> Result<Witness, Error> {
-        let mut one = self.in_one_child(wanted);
-        move |number, input| match self.run_tape(std::slice::from_ref(input), 1, wanted).0.pop() {
-            Some(Some(witness)) => Ok(witness),
-            _ => Ok(one(number, input)?.0),
-        }
-    }
-
-    /// With each witness comes its CPU time.
-    fn in_one_child(
-        &self,
-        wanted: &Wanted,
-    ) -> impl FnMut(usize, &Input) -> Result<(Witness, Duration), Error> {
+    fn in_one_child(&self, wanted: &Wanted) -> impl FnMut(usize, &Input) -> Result<Witness, Error> {
         let (mut cage, bytes) = (None, Witness::file_bytes(self.sizes.witness_len) as usize);
         move |number, input| {
             let cage = match &mut cage {
@@ -160,14 +113,14 @@ impl Caged {
                 None => cage.insert(Cage::start(&self.code, wanted)?.0),
             };
             let failed = |reason| Error::Failed { input: number, reason };
-            let (file, (time, fuel)) = match cage.ask(input.json().as_bytes(), bytes, wanted) {
+            let (file, fuel) = match cage.ask(input.json().as_bytes(), bytes, wanted) {
                 Err(Error::Failed { reason, .. }) => return Err(failed(reason)),
                 answer => answer?,
             };
             let witness = Witness::from_bytes(file).and_then(|it| it.check_values().and(Ok(it)));
             let witness = witness.map_err(|error| failed(error.to_string()))?;
             self.taping.iter().for_each(|it| it.learn(input, &witness, fuel));
-            Ok((witness, time))
+            Ok(witness)
         }
     }
 
@@ -234,13 +187,13 @@ pub(crate) fn serve() -> wasmtime::Result<ExitCode> {
     report(out, calculator.clone().map(sizes))?;
     let calculator = calculator?;
     loop {
-        let (input, before) = (Input::parse(&next()?)?.remove(0), thread_time());
+        let input = Input::parse(&next()?)?.remove(0);
         let mut file = BufWriter::with_capacity(PIECE_BYTES, Frames(&mut *out));
         let made = calculator
             .run(0, &interest.wanted(), |mut it, len| it.write_witness(&input, len, &mut file));
         file.flush()?;
         drop(file);
-        report(out, made.map(|fuel| (thread_time() - before, fuel)))?;
+        report(out, made)?;
     }
 }
 

@@ -94,7 +94,7 @@ impl OwnCalculator {
         progress: impl Fn() + Sync,
     ) -> Result<Vec<Witness>, Error> {
         let taped =
-            self.taping.as_ref().map(|it| it.run(inputs, threads, wanted).0).unwrap_or_default();
+            self.taping.as_ref().map(|it| it.run(inputs, threads, wanted)).unwrap_or_default();
         let one = |number: usize, input: &Input| match &self.kind {
             _ if let Some(Some(witness)) = taped.get(number) => Ok(witness.clone()),
             Kind::Wasm(calculator) => {

@@ -9,14 +9,12 @@ use std::path::Path;
 use std::process::{ExitCode, Output};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
-use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shardproof_circuit::Witness;
 use shardproof_digest::Digest;
 use shardproof_kernels::{Kernel, MAX_LANES};
 
-use crate::batch::thread_time;
 use crate::{Bounds, Error, Input, Interest, Sample, Tape, Wanted, cache, cage, compiler};
 
 pub(crate) const ARGUMENT: &str = "trace-calculator";
@@ -125,13 +123,8 @@ impl Taping {
         }
     }
 
-    /// The witnesses that the tape gives, on at most so many threads, and the CPU time of them all.
-    pub fn run(
-        &self,
-        inputs: &[Input],
-        threads: usize,
-        wanted: &Wanted,
-    ) -> (Vec<Option<Witness>>, Duration) {
+    /// The witnesses that the tape gives, on at most so many threads.
+    pub fn run(&self, inputs: &[Input], threads: usize, wanted: &Wanted) -> Vec<Option<Witness>> {
         if let (None, Home::Cache(kept)) = (self.tape.get(), &self.home)
             && let Some(answer) = kept.read()
         {
@@ -143,24 +136,21 @@ impl Taping {
             return Default::default();
         };
         let share = |inputs: &[Input]| {
-            let (before, mut all) = (thread_time(), Vec::new());
+            let mut all = Vec::new();
             for lanes in inputs.chunks(MAX_LANES) {
                 let made =
                     catch_unwind(AssertUnwindSafe(|| tape.run(Kernel::current(), lanes, wanted)));
                 all.extend(made.unwrap_or_else(|_| vec![None; lanes.len()]));
             }
-            (all, thread_time() - before)
+            all
         };
         let mut shares = inputs.chunks(inputs.len().div_ceil(threads.max(1)).max(1));
         let first = shares.next().unwrap_or_default();
         std::thread::scope(|scope| {
             let others = Vec::from_iter(shares.map(|inputs| scope.spawn(move || share(inputs))));
-            let (mut all, mut time) = share(first);
-            for (made, own) in others.into_iter().map(|it| it.join().expect("panics are caught")) {
-                all.extend(made);
-                time += own;
-            }
-            (all, time)
+            let mut all = share(first);
+            all.extend(others.into_iter().flat_map(|it| it.join().expect("panics are caught")));
+            all
         })
     }
 

@@ -79,7 +79,7 @@ impl Client {
         self.calculate_and_send(circuit, (generation, number), key, work, options).await
     }
 
-    /// Like [`Self::submit_inputs`], but workers calculate the witnesses, and so see the inputs.
+    /// Like [`Self::submit_inputs`], but the service calculates the witnesses, and checks them.
     /// `public` has the public values that the inputs must give, for each in turn.
     pub async fn submit_stated_inputs(
         &self,

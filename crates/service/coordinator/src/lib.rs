@@ -45,7 +45,7 @@ pub use self::{
     core::Policy,
     core_time::CoreTime,
     driver::recover,
-    leader::{Committed, Leader, Marked, Opened, Session, Tab, Witness},
+    leader::{Committed, Leader, Marked, Opened, Session, Witness},
     node::Node,
     opening::worth,
     resources::Resources,

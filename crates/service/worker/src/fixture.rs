@@ -142,7 +142,6 @@ impl<L: Logic> Harness<L> {
                     assert!(self.tasks.iter().all(may_run_beside), "no lane");
                     self.tasks.push_back(task);
                 }
-                Action::Calculate(_) => unreachable!("it is given no lots"),
                 Action::Renew => self.send(Event::Joined),
                 Action::Stop(request) => self.stopped.push(request),
                 Action::Exit => self.exited = true,

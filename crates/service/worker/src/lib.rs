@@ -5,7 +5,6 @@
 //! simulator can drive it. [`run`] drives it in a real process. Both go through [`Logic`], which
 //! is also where a test can wrap the core to watch it or to make it misbehave.
 
-mod calculation;
 mod core;
 #[cfg(feature = "fixture")]
 pub mod fixture;
@@ -16,7 +15,6 @@ mod shell;
 mod task;
 
 pub use crate::core::{Core, Limits};
-pub use calculation::{Calculated, Calculation};
 pub use home::Home;
 pub use logic::{Action, Event, Item, Logic};
 pub use record::{Answered, Entry, RECORD_FILE, read_payslips, read_record};

@@ -6,12 +6,12 @@ use shardproof_digest::Digest;
 use shardproof_protocol::{Hello, Id, Order, Recall, Report, Source};
 use shardproof_prover::Input;
 
-use crate::{Calculated, Calculation, Computed, Task};
+use crate::{Computed, Task};
 
 /// An input on the worker's disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Item {
-    /// A shard, a basis or a calculator. It serves every job of its circuit, and outlives the process.
+    /// A shard or a basis. It serves every job of its circuit, and outlives the process.
     Key(Digest),
     /// A tenant's data, which goes when its run is released.
     Slice(Id, Digest),
@@ -50,8 +50,6 @@ pub enum Event {
     },
     /// The end of an [`Action::Compute`].
     Computed(Computed),
-    /// The end of an [`Action::Calculate`].
-    Calculated(Calculated),
     /// Finish the request in hand, hand back the others, and exit.
     Drain,
     /// The time that [`Logic::wake_at`] named has come.
@@ -75,8 +73,6 @@ pub enum Action {
     Delete(Item),
     /// Run on all cores. There is at most one with an MSM at a time, and one without.
     Compute(Task),
-    /// Run on one thread of its own, which gives way to the others.
-    Calculate(Box<Calculation>),
     /// Nobody wants this request's answer any more. Its task still ends in an [`Event::Computed`].
     Stop(Digest),
     /// Open a new session, to say hello again. The current one lasts until then.

@@ -43,7 +43,7 @@ pub enum Entry {
     Note(Box<SignedNote>),
     /// The worker's own list of what it has computed for a run.
     Answered(Id, Vec<Answered>),
-    /// The same for its lots, each by its first witness.
+    /// The same for its lots, each by its first witness. Only earlier versions wrote it.
     Calculated(Id, Vec<u16>),
     /// A restore may have lost the receipts of these runs, whose payslips had come.
     InDoubt(Vec<Id>),
@@ -95,7 +95,6 @@ pub(crate) struct Record {
     accounts: BTreeMap<u32, Account>,
     /// Answers that are not in the file yet.
     answered: BTreeMap<Id, Vec<Answered>>,
-    calculated: BTreeMap<Id, Vec<u16>>,
     /// That of the latest session.
     cell: u32,
     /// The latest runs that it has answered for there, and has had no note of.
@@ -155,19 +154,9 @@ impl Record {
         let accounts: BTreeMap<_, _> = (0..MAX_CELLS).map(account).collect();
         let awaited = accounts.values().flat_map(|it| &it.awaited);
         let unread = awaited.filter(|it| it.1.is_none()).map(|it| it.0).collect();
-        let (writer, (answered, calculated, cell, unnoted, accepted_at)) =
+        let (writer, (answered, cell, unnoted, accepted_at)) =
             (Writer::new(path.clone()), Default::default());
-        let record = Self {
-            path,
-            accounts,
-            answered,
-            calculated,
-            cell,
-            unnoted,
-            accepted_at,
-            unread,
-            writer,
-        };
+        let record = Self { path, accounts, answered, cell, unnoted, accepted_at, unread, writer };
         record.save_place(0);
         record
     }
@@ -175,12 +164,6 @@ impl Record {
     /// It is written with the next mail.
     pub fn answered(&mut self, run: Id, answer: Answered) {
         self.answered.entry(run).or_default().push(answer);
-        self.expect_note(run);
-    }
-
-    /// Likewise.
-    pub fn calculated(&mut self, run: Id, first: u16) {
-        self.calculated.entry(run).or_default().push(first);
         self.expect_note(run);
     }
 
@@ -252,9 +235,7 @@ impl Record {
         let has_changed = in_doubt.is_some() || self.account(cell).awaited != before;
         let answered =
             take(&mut self.answered).into_iter().map(|(run, it)| Entry::Answered(run, it));
-        let lots =
-            take(&mut self.calculated).into_iter().map(|(run, it)| Entry::Calculated(run, it));
-        let own = lots.chain(answered).chain(in_doubt.map(Entry::InDoubt));
+        let own = answered.chain(in_doubt.map(Entry::InDoubt));
         let line = |entry| serde_json::to_string(&entry).expect("an entry is plain data") + "\n";
         self.writer.append(own.chain(notes.into_iter().map(Entry::Note)).map(line).collect());
         if has_changed {
@@ -377,7 +358,7 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let mut record = Record::open(dir.path());
         record.joined(2);
-        record.calculated(Id([1; 16]), 0);
+        record.answered(Id([1; 16]), Answered(0, 0, 1));
         record.joined(1);
         assert_eq!(record.debtors(), [2]);
         record.add(2, mail(Says::Payslip(Default::default()), 0));

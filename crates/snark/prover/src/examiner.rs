@@ -5,13 +5,12 @@
 
 use std::collections::BTreeSet;
 
-use shardproof_circuit::Witness;
 use shardproof_verifier::Fr;
 
 use crate::chunk::values_of;
 use crate::derivation::across::Across;
 use crate::packing::Slice;
-use crate::{Carried, Shard, SliceError, gates, limits, slice};
+use crate::{Shard, gates, limits};
 
 /// With fewer witnesses, most of a vector would be empty.
 const LEAST_ACROSS: usize = 3;
@@ -27,7 +26,7 @@ pub struct Examiner {
 
 impl Examiner {
     /// So many witnesses share a vector, and are far cheaper together than one by one.
-    pub const TOGETHER: usize = 8;
+    const TOGETHER: usize = 8;
 
     /// `None` if a shard is malformed or too large for a chunk, or has a table of lookups.
     pub fn new(shards: &[impl AsRef<[u8]>]) -> Option<Self> {
@@ -45,21 +44,6 @@ impl Examiner {
     /// How many slices a witness has.
     pub fn chunks(&self) -> usize {
         self.shards.len()
-    }
-
-    /// About how much memory this holds.
-    pub fn memory_bytes(&self) -> usize {
-        self.shards.iter().map(Shard::memory_bytes).sum::<usize>() + size_of_val(&self.shared[..])
-    }
-
-    /// A witness's slice of each chunk, made on this thread.
-    pub fn slices(&self, witness: &Witness) -> Result<Vec<Vec<u8>>, SliceError> {
-        let mut carried = Carried::default();
-        let next = |shard| {
-            carried.absorb(shard, witness)?;
-            slice(shard, witness, &carried)
-        };
-        self.shards.iter().map(next).collect()
     }
 
     /// Whether each list has the slices, by chunk, of a witness with the public inputs beside it.

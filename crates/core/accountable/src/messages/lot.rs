@@ -1,4 +1,5 @@
-//! A lot asks for the slices of a few of a batch's witnesses, which a worker calculates from inputs.
+//! A lot asked a worker for the slices of a few of a batch's witnesses. None is given out any more,
+//! but stored evidence and receipts name them.
 //!
 //! Unlike a [`Request`](crate::Request), it may have several true answers and need have none. Any
 //! witness of the statement is true, so no verdict depends on what a tenant's calculator does.
@@ -76,7 +77,7 @@ impl Lot {
         }
     }
 
-    /// Its name, in orders and in reports that drop it.
+    /// Its name.
     pub fn digest(&self) -> Digest {
         Digest::of(&self.to_bytes())
     }
@@ -94,25 +95,13 @@ impl Lot {
         out.into()
     }
 
-    /// The slices in an answer, unless it is false. The worker, the leader and the judge all ask this.
-    pub fn examine(&self, examiner: &Examiner, answer: &Bytes) -> Option<Vec<Bytes>> {
-        Self::examine_all(examiner, &[(self, answer)])?.pop()
-    }
-
-    /// The same for several lots of one circuit, unless any answer is false.
-    pub fn examine_all(examiner: &Examiner, all: &[(&Self, &Bytes)]) -> Option<Vec<Vec<Bytes>>> {
-        let (chunks, mut witnesses) = (examiner.chunks(), Vec::new());
-        let split = |&(lot, answer): &(&Self, &Bytes)| {
-            let (mut from, count) = (Reader::new(answer), usize::from(lot.witnesses) * chunks);
-            let slices = from.list(count, |from| Ok(answer.slice_ref(read_field(from)?))).ok()?;
-            from.finish().ok().map(|()| slices)
-        };
-        let slices: Vec<_> = all.iter().map(split).collect::<Option<_>>()?;
-        for ((lot, _), slices) in all.iter().zip(&slices) {
-            let each = lot.public.len().checked_div(lot.witnesses.into()).unwrap_or(0);
-            let witness = |at| (&lot.public[at * each..][..each], &slices[at * chunks..][..chunks]);
-            witnesses.extend((0..usize::from(lot.witnesses)).map(witness));
-        }
-        examiner.accepts(&witnesses).then_some(slices)
+    /// Whether the answer has the slices of witnesses of its statement.
+    pub fn is_true(&self, examiner: &Examiner, answer: &[u8]) -> bool {
+        let (mut from, chunks) = (Reader::new(answer), examiner.chunks());
+        let count = usize::from(self.witnesses);
+        let Ok(slices) = from.list(count * chunks, read_field) else { return false };
+        let each = self.public.len().checked_div(count).unwrap_or(0);
+        let witness = |at| (&self.public[at * each..][..each], &slices[at * chunks..][..chunks]);
+        from.finish().is_ok() && examiner.accepts(&Vec::from_iter((0..count).map(witness)))
     }
 }

@@ -83,7 +83,7 @@ impl FalseLot {
             is_held.then_some(()).ok_or(ReplayError::WrongInput(WrongInput(named)))?;
         }
         let examiner = Examiner::new(&shards[..lot.shards.len()]).ok_or(ReplayError::NoCircuit)?;
-        let truth = lot.examine(&examiner, answer).map_or(Digest([0; 32]), |_| claimed);
+        let truth = if lot.is_true(&examiner, answer) { claimed } else { Digest([0; 32]) };
         match said == truth {
             true => Err(Acquittal::Truthful),
             false => Ok(Verdict::of_lot(lot, reply, truth)),

@@ -114,5 +114,4 @@ fn out_of_turn() -> Status {
     Status::invalid_argument("a message is unknown, incomplete or out of turn")
 }
 
-const _: () = assert!(crate::Commission::MAX_ANSWER_BYTES + (1 << 10) <= MAX_REPORT_BYTES);
 const _: () = assert!(crate::Recall::PIECE_BYTES + (1 << 10) <= MAX_REPORT_BYTES);

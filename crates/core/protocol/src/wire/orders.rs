@@ -4,7 +4,7 @@ use tonic::Status;
 
 use super::pb::{self, to_worker::Kind};
 use super::{array, digest, out_of_turn};
-use crate::{Commission, Id, Lot, Order, Recall, Request, Source, WORKER_PROTOCOL};
+use crate::{Id, Order, Recall, Request, Source, WORKER_PROTOCOL};
 
 impl pb::ToWorker {
     /// The first message of a session.
@@ -44,7 +44,6 @@ impl pb::ToWorker {
         Ok(match self.kind.ok_or_else(out_of_turn)? {
             Kind::Welcome(_) => return Err(out_of_turn()),
             Kind::Assign(assign) => assign.into_order()?,
-            Kind::Calculate(calculate) => calculate.into_order()?,
             Kind::Cancel(request) => Order::Cancel { request: digest(request)? },
             Kind::Prefetch(pb::Prefetch { sources }) => Order::Prefetch {
                 sources: sources.into_iter().map(source).collect::<Result<_, _>>()?,
@@ -70,21 +69,6 @@ impl pb::Assign {
     }
 }
 
-impl pb::Calculate {
-    fn into_order(self) -> Result<Order, Status> {
-        let lot = Lot::from_bytes(&self.lot)
-            .map_err(|error| Status::invalid_argument(format!("bad lot: {error}")))?;
-        let sources: Vec<_> = self.sources.into_iter().map(source).collect::<Result<_, _>>()?;
-        let named = [&lot.calculator].into_iter().chain(&lot.shards);
-        if !sources.iter().map(|source| &source.digest).eq(named) {
-            return Err(Status::invalid_argument(
-                "expected the calculator's source, and each shard's",
-            ));
-        }
-        Ok(Order::Calculate(Commission { lot, inputs: self.inputs.into(), sources }.into()))
-    }
-}
-
 impl From<Order> for pb::ToWorker {
     fn from(order: Order) -> Self {
         let kind = match order {
@@ -92,11 +76,6 @@ impl From<Order> for pb::ToWorker {
                 request: request.to_bytes(),
                 priority,
                 sources: sources.into_iter().map(Into::into).collect(),
-            }),
-            Order::Calculate(commission) => Kind::Calculate(pb::Calculate {
-                lot: commission.lot.to_bytes(),
-                inputs: commission.inputs.into(),
-                sources: commission.sources.into_iter().map(Into::into).collect(),
             }),
             Order::Cancel { request } => Kind::Cancel(request.0.into()),
             Order::Prefetch { sources } => Kind::Prefetch(pb::Prefetch {

@@ -18,7 +18,6 @@ use shardproof_scheduler::{Command, HandedBack, Newcomer, Refused, Scheduler, Us
 use self::{capacity::Supply, timeline::Timelines};
 use crate::{
     keys,
-    lots::Candidate,
     panics::Handling,
     proving::{HeldInputs, Proving},
     records::Convict,
@@ -297,22 +296,6 @@ impl Fleet {
             peak_memory_bytes: worker.usage.peak_memory_bytes,
         };
         all.into_values().map(status).collect()
-    }
-
-    /// Those who are connected, and no convicts.
-    pub(crate) fn candidates(&self) -> Vec<Candidate> {
-        let candidate = |worker: WorkerView| {
-            let (threads, is_proven) = (worker.threads, worker.is_proven);
-            let is_ready = worker.is_responsive && !worker.is_draining;
-            Some(Candidate {
-                session: *self.sessions.get(&worker.address)?,
-                threads,
-                is_proven,
-                is_ready,
-            })
-        };
-        let workers = self.scheduler.workers().filter(|it| !self.banned.contains(&it.address));
-        workers.filter_map(candidate).collect()
     }
 
     /// Who worked on the batch's latest run.

@@ -170,16 +170,6 @@ impl Ledger {
         let key = self.circuit(&job.tenant, circuit)?;
         let cut = self.tenants[owner_of(&job.tenant)].circuits[&circuit].key;
         let began = self.uploads.get(&job.run).map_or(self.now, |open| open.record.began);
-        Ok(RunSpec {
-            job,
-            circuit,
-            cut,
-            key,
-            witnesses,
-            statement,
-            upload,
-            began,
-            calculated: None,
-        })
+        Ok(RunSpec { job, circuit, cut, key, witnesses, statement, upload, began })
     }
 }

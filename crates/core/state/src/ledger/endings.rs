@@ -1,7 +1,5 @@
 //! How a job goes from stage to stage.
 
-use std::sync::Arc;
-
 use shardproof_protocol::api::{ApiError, Seen};
 use shardproof_protocol::{Id, JobName};
 use shardproof_writes::Write;
@@ -9,7 +7,7 @@ use shardproof_writes::Write;
 use super::{Event, Ledger, Prior, moved_on, spans::is_spans, tenant::conflict};
 use crate::{
     proofs::Proved,
-    records::{Calculated, Cause, Effort, FailureRecord, JobRecord, MadeOf, Stage, Stored, put},
+    records::{Cause, Effort, FailureRecord, JobRecord, MadeOf, Stage, Stored, put},
     spec::RunSpec,
     time::{MILLISECOND, SECOND, Time},
 };
@@ -233,20 +231,19 @@ impl Ledger {
         job: JobRecord,
         writes: Vec<Write>,
     ) -> Result<(), ApiError> {
-        self.start_with_lots(name, self.now, job, writes, None)
+        self.start_at(name, self.now, job, writes)
     }
 
-    /// Only a job that runs at once may have `lots`.
-    pub(super) fn start_with_lots(
+    /// The same for a run whose id was drawn earlier.
+    pub(super) fn start_at(
         &mut self,
         name: JobName,
         began: Time,
         mut job: JobRecord,
         writes: Vec<Write>,
-        lots: Option<Arc<Calculated>>,
     ) -> Result<(), ApiError> {
         let mut starts = self.run_of(name.clone(), &job)?;
-        (starts.0.began, starts.0.calculated) = (began, lots);
+        starts.0.began = began;
         let JobName { tenant, batch, run } = name;
         (job.stage, job.runs) = (Stage::Live { run }, job.runs + 1);
         let statement = job.statement.expect("a job with a witness has a statement");

@@ -9,11 +9,11 @@ use shardproof_protocol::{
 };
 use shardproof_writes::{MAX_WRITES, Write};
 
-use super::{Ledger, spans::is_spans, submission::OpenUpload};
+use super::{Ledger, spans::is_spans};
 use crate::{
     records::{
-        ArchiveBatch, BatchContents, Cause, Due, FloorRecord, JobRecord, Place, Stage, Statement,
-        StatementRecord, UploadRecord, encode, key, put,
+        Cause, Due, FloorRecord, JobRecord, Place, ArchiveBatch, BatchContents, Stage, Statement,
+        StatementRecord, encode, key, put,
     },
     spec::JobInputs,
     time::{SECOND, Time},
@@ -100,25 +100,12 @@ impl Ledger {
         tenant: &str,
         batch: u64,
         statement: Statement,
-        super::Terms { is_unseen, .. }: super::Terms,
+        terms: super::Terms,
     ) -> Result<Id, ApiError> {
         let allowance = self.unarchived(tenant, batch)?.allowance;
-        let is_promised = self.make_room(tenant, batch, statement)?;
-        let is_unseen = is_unseen || !is_promised;
-        let (id, record) = (
-            self.fresh_id(),
-            UploadRecord {
-                tenant: tenant.into(),
-                batch,
-                statement,
-                allowance,
-                is_unseen,
-                began: self.now,
-            },
-        );
-        self.commit(vec![put(key::upload(id), &record)]);
-        self.uploads.entry(id).or_insert(OpenUpload::new(self.now, record)).is_promised =
-            is_promised;
+        let record = self.upload_record(tenant, batch, statement, allowance, terms);
+        let (id, may_answer) = self.add_upload(record, terms)?;
+        self.uploads.entry(id).and_modify(|open| open.is_promised = may_answer);
         Ok(id)
     }
 

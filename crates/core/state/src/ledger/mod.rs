@@ -9,7 +9,6 @@ mod endings;
 mod generations;
 mod housekeeping;
 mod kept;
-mod lots;
 mod pauses;
 mod quota;
 mod retention;
@@ -108,10 +107,8 @@ pub enum Event {
     Recovered(RunSpec, Stored),
     /// So it did this one, which must wait until its cut key has been read.
     AwaitsKey(Id),
-    /// So many lots have gone into a run of this tenant. `None` if a batch's lots were in vain.
-    LotsSettled(String, Option<usize>),
-    /// No job's run will pay for this upload's early work, or for these lots of it.
-    PaidApart(Id, Option<RunSpec>),
+    /// No job's run will pay for this upload's early work.
+    PaidApart(Id),
     /// An upload of a witness with these public inputs has begun. Work on it may start early.
     Opened(RunSpec, Vec<Fr>),
     /// A slice of an open upload can be read.
@@ -146,8 +143,6 @@ pub struct Ledger {
     /// The cut keys that have yet to be read, each with the earlier leader's runs that wait for it.
     unread_keys: BTreeMap<Digest, Vec<Id>>,
     uploads: BTreeMap<Id, OpenUpload>,
-    /// The uploads, open or not, for which more lots may yet be answered.
-    open_tabs: BTreeSet<Id>,
     storage_usage: BTreeMap<String, StorageUsage>,
     /// The tenant and batch of each live job's run.
     live: BTreeMap<Id, (String, u64)>,
@@ -187,7 +182,6 @@ impl Ledger {
             circuits: circuits.into_iter().map(|(cut, key)| (cut, key.into())).collect(),
             uploads: uploads.into_iter().map(|(id, u)| (id, OpenUpload::new(now, u))).collect(),
             unread_keys: unread_keys.into_iter().map(|cut| (cut, Vec::new())).collect(),
-            open_tabs: BTreeSet::new(),
             storage_usage: BTreeMap::new(),
             live: BTreeMap::new(),
             admitted: BTreeSet::new(),

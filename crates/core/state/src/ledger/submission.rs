@@ -19,7 +19,6 @@ use crate::{
         Cause, FailureRecord, JobRecord, MadeOf, Stage, Statement, Stored, UploadRecord,
         WitnessRecord, key, put,
     },
-    spec::RunSpec,
     time::{SECOND, Time},
 };
 
@@ -32,21 +31,16 @@ pub struct OpenUpload {
     /// Those that early work may have used.
     slices: Arc<BTreeMap<u32, SliceRef>>,
     /// As in a [`JobRecord`].
-    pub(super) inputs: Option<Digest>,
-    /// With the lots that workers have answered for it.
-    pub(super) tab: Option<RunSpec>,
-    /// Whether its job's run may take its id, since no run of only its lots can have that.
-    pub(super) names_run: bool,
+    inputs: Option<Digest>,
     /// Whether early work on some of its slices has been stopped. That is paid apart.
     has_stopped: bool,
 }
 
 impl OpenUpload {
-    /// As a new leader finds it. It has had no lots, since an upload with lots ends with its leader.
+    /// As a new leader finds it.
     pub fn new(now: Time, record: UploadRecord) -> Self {
-        let (slices, inputs, tab, has_stopped) = Default::default();
-        let (is_promised, names_run) = (true, true);
-        Self { record, touched: now, is_promised, slices, inputs, tab, names_run, has_stopped }
+        let (slices, inputs, has_stopped) = Default::default();
+        Self { record, touched: now, is_promised: true, slices, inputs, has_stopped }
     }
 }
 
@@ -68,6 +62,8 @@ pub struct Terms {
     pub deadline_s: Option<u64>,
     /// Whether it has inputs that are not known to give the statement. It then takes no proof yet.
     pub is_uncalculated: bool,
+    /// The digest of those inputs and their calculator, if the leader has them.
+    pub inputs: Option<Digest>,
     /// As in an [`UploadRecord`].
     pub is_unseen: bool,
 }
@@ -160,18 +156,11 @@ impl Ledger {
         terms: impl Into<Terms>,
         prior: &Prior,
     ) -> Result<Option<Id>, ApiError> {
-        let Terms { deadline_s, is_uncalculated, is_unseen } = terms.into();
+        let terms @ Terms { deadline_s, is_uncalculated, .. } = terms.into();
         check_shape(&*self.circuit(tenant, statement.circuit)?, statement.witnesses, public.len())?;
         self.check_plan(tenant, batch, statement)?;
         let allowance = deadline_s.unwrap_or(u64::MAX).min(self.limits.deadline) * SECOND;
-        let record = UploadRecord {
-            tenant: tenant.into(),
-            batch,
-            statement,
-            allowance,
-            is_unseen,
-            began: self.now,
-        };
+        let record = self.upload_record(tenant, batch, statement, allowance, terms);
         // This may be a try from before the cancel that arrives late. Nobody submits its upload then.
         let is_cancelled =
             |job: &JobRecord| matches!(&job.stage, Stage::Failed(f) if f.cause == Cause::Cancelled);
@@ -185,11 +174,8 @@ impl Ledger {
         }
         self.check_price(tenant, statement)?;
         self.check_pause(tenant, statement)?;
-        let is_unseen = !self.make_room(tenant, batch, statement)? || is_unseen;
-        let record = UploadRecord { is_unseen, ..record };
-        let id = self.fresh_id();
+        let (id, _) = self.add_upload(record, terms)?;
         let spec = self.spec(JobName { tenant: tenant.into(), batch, run: id }, statement, id)?;
-        self.commit(vec![put(key::upload(id), &record)]);
         let will_take_proof = takes_proof_later && prior.proof.is_some();
         if !will_take_proof
             && !self.has_twin(tenant, batch, statement)
@@ -197,9 +183,34 @@ impl Ledger {
         {
             self.events.push_back(Event::Opened(spec, public));
         }
-        self.uploads
-            .insert(id, OpenUpload { is_promised: false, ..OpenUpload::new(self.now, record) });
         Ok(Some(id))
+    }
+
+    pub(super) fn upload_record(
+        &self,
+        tenant: &str,
+        batch: u64,
+        statement: Statement,
+        allowance: Time,
+        Terms { is_unseen, .. }: Terms,
+    ) -> UploadRecord {
+        let (tenant, began) = (tenant.into(), self.now);
+        UploadRecord { tenant, batch, statement, allowance, is_unseen, began }
+    }
+
+    /// Makes room for it, and records it. Returns its id, and whether its tenant may be told of it.
+    pub(super) fn add_upload(
+        &mut self,
+        mut record: UploadRecord,
+        Terms { inputs, .. }: Terms,
+    ) -> Result<(Id, bool), ApiError> {
+        let may_answer = self.make_room(&record.tenant, record.batch, record.statement)?;
+        record.is_unseen |= !may_answer;
+        let id = self.fresh_id();
+        self.commit(vec![put(key::upload(id), &record)]);
+        let open = OpenUpload { is_promised: false, inputs, ..OpenUpload::new(self.now, record) };
+        self.uploads.insert(id, open);
+        Ok((id, may_answer))
     }
 
     /// One of the tenant's that is still open.
@@ -310,25 +321,20 @@ impl Ledger {
         job.made_of = inputs.map_or(MadeOf::Unknown, MadeOf::Inputs);
         let slices = witness.iter().flat_map(|(slices, _)| (0..).zip(slices));
         slices.clone().for_each(|(number, slice)| self.slice_stored(id, number, *slice));
-        let OpenUpload { slices: early, tab, names_run, has_stopped, .. } =
+        let OpenUpload { slices: early, has_stopped, .. } =
             self.uploads.remove(&id).expect("it is open");
         let runs = witness.is_ok() && self.runs_at_once(tenant, batch, statement);
         // The first run carries the early work on, if that was done on these very slices.
-        let keeps_early =
-            runs && names_run && !has_stopped && slices.map(|(_, slice)| slice).eq(early.values());
-        // Its record then replaces that of the lots.
-        let lots = tab.as_ref().filter(|_| keeps_early).and_then(|tab| tab.calculated.clone());
-        if let Some(paid) = lots.as_ref().map(|it| it.each().count()) {
-            self.events.push_back(Event::LotsSettled(tenant.into(), Some(paid)));
-        } else if !keeps_early {
-            self.pay_apart(id, tab);
+        let keeps_early = runs && !has_stopped && slices.map(|(_, slice)| slice).eq(early.values());
+        if !keeps_early {
+            self.pay_apart(id);
         }
         match witness {
             Ok(_) => {
                 let (run, began) =
                     if keeps_early { (id, upload.began) } else { (self.fresh_id(), self.now) };
                 let name = JobName { tenant: tenant.into(), batch, run };
-                self.start_with_lots(name, began, job, writes, lots)?;
+                self.start_at(name, began, job, writes)?;
             }
             Err(failure) => {
                 job.runs += 1;
@@ -423,10 +429,17 @@ impl Ledger {
 
     /// Ends an upload with no job. One that has ended already is left as it is.
     pub fn abandon(&mut self, upload: Id) {
-        if let Some(OpenUpload { tab, .. }) = self.uploads.remove(&upload) {
-            self.pay_apart(upload, tab);
+        if self.uploads.remove(&upload).is_some() {
+            self.pay_apart(upload);
             self.commit(vec![Write::Delete(key::upload(upload))]);
         }
+    }
+
+    /// The upload's id will never be that of a job's run, so its early steps get a run of their own.
+    /// That has the same id. So if a restore makes both happen, a market sees one run, and pays once.
+    fn pay_apart(&mut self, upload: Id) {
+        self.drop_early(upload);
+        self.events.push_back(Event::PaidApart(upload));
     }
 
     pub(super) fn drop_early(&mut self, upload: Id) {

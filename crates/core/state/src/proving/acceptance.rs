@@ -11,38 +11,27 @@ use shardproof_protocol::{Accepted, Address, Id, JobName};
 use shardproof_prover::{Outline, Plan};
 
 use super::Proving;
-use crate::records::{Calculated, RunRecord};
+use crate::records::RunRecord;
 use crate::time::{SECOND, Time};
 
 /// They are taken every second, unless the coordinator has no gateway.
 const KEPT_FOR: Time = 60 * SECOND;
 
-/// One barrier's answers, in a record, or a run's lots.
+/// One barrier's answers, in a record.
 pub struct Acceptance {
     /// The run.
     pub job: JobName,
-    /// Its place in the plan. Lots come after the last.
+    /// Its place in the plan.
     pub barrier: usize,
     /// The length of the feed of receipts when the run began.
     pub first_receipt: u64,
-    answers: Answers,
+    /// By chunk.
+    replies: Arc<Entry>,
     outline: Outline,
     lot_cost: Option<u64>,
 }
 
-enum Answers {
-    /// By chunk.
-    Replies(Arc<Entry>),
-    Lots(Calculated),
-}
-
 impl Acceptance {
-    fn new(job: &JobName, run: &RunRecord, barrier: usize, answers: Answers) -> Self {
-        let (outline, first_receipt) = (run.outline.clone(), run.first_receipt);
-        let lot_cost = run.calculated.as_ref().map(|it| it.cost);
-        Self { job: job.clone(), barrier, first_receipt, answers, outline, lot_cost }
-    }
-
     pub(super) fn of(
         job: &JobName,
         run: &RunRecord,
@@ -51,27 +40,22 @@ impl Acceptance {
         let (&Head::Passed { barrier, .. }, Some(Body::Replies(entry))) = (head, body) else {
             return None;
         };
-        Some(Self::new(job, run, barrier, Answers::Replies(entry.clone())))
-    }
-
-    /// Whether it rests on the run's own record, and not on an entry.
-    pub fn is_of_lots(&self) -> bool {
-        matches!(self.answers, Answers::Lots(_))
+        Some(Self {
+            job: job.clone(),
+            barrier,
+            first_receipt: run.first_receipt,
+            replies: entry.clone(),
+            outline: run.outline.clone(),
+            lot_cost: run.calculated.as_ref().map(|it| it.cost),
+        })
     }
 
     /// Each with its worker.
     pub fn answers(&self) -> Vec<(Address, Accepted)> {
         let barrier = self.barrier as u32;
-        match &self.answers {
-            Answers::Replies(entry) => {
-                let all =
-                    (0..).zip(entry.iter()).filter_map(|(n, it)| Some((n, it.reply.as_ref()?)));
-                all.map(|(n, it)| (it.worker(), Accepted::new(n, barrier, it.request()))).collect()
-            }
-            Answers::Lots(lots) => {
-                lots.each().map(|(worker, first)| (worker, Accepted::lot(first, barrier))).collect()
-            }
-        }
+        let all =
+            (0..).zip(self.replies.iter()).filter_map(|(n, it)| Some((n, it.reply.as_ref()?)));
+        all.map(|(n, it)| (it.worker(), Accepted::new(n, barrier, it.request()))).collect()
     }
 
     /// As the run's receipt will state them.
@@ -94,16 +78,6 @@ impl Proving {
     /// Whether this run may still get a receipt.
     pub fn owes_receipt(&self, run: Id) -> bool {
         self.journals.contains_key(&run)
-    }
-
-    /// They are in the run's own record. Each leader repeats them, since the last may have told nobody.
-    pub(super) fn accept_lots(&mut self, job: &JobName) {
-        if let Some(run) = self.journals.get(&job.run).map(|it| &it.record)
-            && let Some(lots) = run.calculated.clone()
-        {
-            let barrier = run.plan().barriers().len();
-            self.accept(Some(Acceptance::new(job, run, barrier, Answers::Lots(lots))));
-        }
     }
 
     /// To be called no sooner than the record is committed.

@@ -11,7 +11,7 @@ use super::{
     Event, Proving,
     tasks::{Task, Work},
 };
-use crate::records::{DoubtRecord, encode, key, put};
+use crate::records::{DoubtRecord, Journal, encode, key};
 
 /// Identities can be made faster than they are judged. So while this many replays wait, strangers
 /// get no new request, and only what they owe already can add to the queue.
@@ -49,9 +49,6 @@ impl Proving {
         if !is_explained {
             let value = encode(&record);
             let key = key::doubt(Digest::of(&value));
-            for (number, piece) in record.bundle.iter().enumerate() {
-                self.emit(Event::Commit(vec![put(key::false_lot(record.job.run, number), piece)]));
-            }
             self.emit(Event::Commit(vec![Write::Put(key.clone(), value)]));
             self.doubts.insert(task.number, Doubt { key, record });
         }
@@ -100,6 +97,17 @@ impl Proving {
     pub(super) fn has_doubts(&self, run: Id) -> bool {
         self.sliceless_doubts.contains_key(&run)
             || self.doubts.values().any(|it| it.record.job.run == run)
+    }
+
+    /// Whether a false lot of this run's batch awaits its trial. Like any other, one that lacks a key
+    /// counts for a day.
+    pub(super) fn has_false_lot(&self, run: Id) -> bool {
+        let Some(Journal { record: run, .. }) = self.journals.get(&run) else { return false };
+        self.doubts.values().map(|it| &it.record).any(|lot @ DoubtRecord { job, .. }| {
+            lot.false_lots_signer().is_some()
+                && (&job.tenant, job.batch) == (&run.tenant, run.batch)
+                && !self.has_long_lacked_a_key(job.run)
+        })
     }
 
     /// Those whose slices a replay has yet to read.

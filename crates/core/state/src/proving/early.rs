@@ -1,7 +1,7 @@
 //! The first barrier has no challenge, so it is asked while the witness is still arriving.
 //!
 //! The job's first run carries that work on. If the upload ends in any other way, its answers are
-//! recorded as a run that is over, with the upload's lots, and are then audited and paid like those of
+//! recorded as a run that is over, and are then audited and paid like those of
 //! a cancelled run. That waits for the upload's end, since until then its id may still become a job's run.
 //! `journal/bugs/early-steps-are-unpaid.md` has the reasons.
 
@@ -33,7 +33,7 @@ const BETWEEN_TRIES: Time = SECOND;
 /// Early work that no job's run will carry on, by upload.
 #[derive(Default)]
 pub struct Early {
-    /// Those whose uploads or tabs are still open.
+    /// Those whose uploads are still open.
     stopped: BTreeMap<Id, (Answers, Manifest)>,
     /// Those whose manifests are being stored, each with when that is given up.
     storing: BTreeMap<Id, (Answers, Time)>,
@@ -105,15 +105,9 @@ impl Proving {
         self.release(id);
     }
 
-    /// No job's run will have this upload's id. Its early answers and its `tab` get one receipt.
-    pub(crate) fn pay_apart(&mut self, upload: Id, tab: Option<RunSpec>) {
-        let Some((mut answers, manifest)) = self.early.stopped.remove(&upload) else {
-            return tab.into_iter().for_each(|tab| self.pay_lots(tab));
-        };
-        if let Some(tab) = tab {
-            self.record_lots(&tab);
-            answers.spec = tab;
-        }
+    /// No job's run will have this upload's id, so its early answers get a receipt of their own.
+    pub(crate) fn pay_apart(&mut self, upload: Id) {
+        let Some((answers, manifest)) = self.early.stopped.remove(&upload) else { return };
         self.early.storing.insert(upload, (answers, self.now + PATIENCE));
         self.spawn(upload, Work::KeepEarly(upload, Box::new(manifest)));
     }
@@ -126,7 +120,6 @@ impl Proving {
         self.emit(Event::Commit(vec![put(key::run(upload), &record)]));
         self.journals.insert(upload, Journal { record, entries: Vec::new() });
         self.commit_unfinished(upload, records);
-        self.accept_lots(&spec.job);
         self.once_durable(upload, Move::Account);
     }
 
@@ -136,8 +129,7 @@ impl Proving {
             return self.stall(task, BETWEEN_TRIES);
         }
         tracing::error!(run = %task.run, "its early steps stay unpaid: {error}");
-        let given_up = self.early.storing.remove(&task.run).map(|(answers, _)| answers.spec);
-        self.pay_apart(task.run, given_up.filter(|it| it.calculated.is_some()));
+        self.early.storing.remove(&task.run);
         self.retire(task.number);
     }
 }

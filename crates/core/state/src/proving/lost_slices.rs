@@ -102,11 +102,11 @@ impl Proving {
         }
     }
 
-    /// Some of the runs that have ended with no proof. A tab that is open has no audit to wait for.
+    /// Some of the runs that have ended with no proof.
     pub(super) fn failures(&self, is_meant: impl Fn(Id) -> bool) -> Failures<'_> {
         let mut all = Failures::default();
         for (&run, Journal { record, .. }) in &self.journals {
-            if record.proved == Some(false) && !self.open_tabs.contains_key(&run) && is_meant(run) {
+            if record.proved == Some(false) && is_meant(run) {
                 all.by_batch.entry((&record.tenant, record.batch)).or_default().push(run);
                 all.by_statement.entry((&record.tenant, record.statement)).or_default().push(run);
             }

@@ -12,7 +12,6 @@ mod doubts;
 mod early;
 mod key_recalls;
 mod lost_slices;
-mod lots;
 mod marking;
 mod patience;
 mod pieces;
@@ -41,7 +40,6 @@ use shardproof_writes::{MAX_WRITES, Write};
 pub(crate) use self::places::HeldInputs;
 pub use self::{
     acceptance::Acceptance,
-    lots::HANDING_IN,
     places::{Places, chunk_keys, slice_source},
     tasks::{Done, Task, Work},
     verdicts::Conviction,
@@ -161,8 +159,6 @@ pub struct Proving {
     early: Early,
     /// The runs that earlier leaders recorded.
     inherited: BTreeSet<Id>,
-    /// Those of them that are tabs with lots still out, each with when it closes.
-    open_tabs: BTreeMap<Id, Time>,
     /// The runs that the scheduler should read again at once.
     news: Vec<Id>,
     verdicts: Verdicts,
@@ -224,9 +220,9 @@ impl Proving {
             fork,
         } = records;
         let ended = journals.iter().filter(|(_, journal)| journal.record.proved.is_some());
-        let (tabs, ended): (Vec<_>, Vec<_>) = ended.partition(|it| lots::open_tab(it.1).is_some());
-        let left = |run| HANDING_IN.saturating_sub(waited.get(run).copied().unwrap_or(0));
-        let open_tabs = tabs.into_iter().map(|(run, _)| (*run, now + left(run))).collect();
+        let (void, ended): (Vec<_>, Vec<_>) =
+            ended.partition(|it| it.1.record.is_of_unanswered_lots());
+        let void = Vec::from_iter(void.into_iter().map(|(&run, _)| run));
         let ended = ended.into_iter().map(|(&run, _)| Event::OnceDurable(Next(run, Move::Account)));
         strays.append(&mut verdicts.strays);
         let strays = strays.chunks(MAX_WRITES).map(|keys| keys.iter().cloned().map(Write::Delete));
@@ -237,7 +233,6 @@ impl Proving {
             rng: ChaCha12Rng::from_seed(seed),
             events: strays.map(|deletes| Event::Commit(deletes.collect())).chain(ended).collect(),
             inherited: journals.keys().copied().collect(),
-            open_tabs,
             journals,
             runs: BTreeMap::new(),
             early: Early::default(),
@@ -268,6 +263,7 @@ impl Proving {
             later: Default::default(),
             stalled: VecDeque::new(),
         };
+        void.into_iter().for_each(|run| proving.drop_journal(run, Vec::new()));
         doubts.into_iter().for_each(|(key, doubt)| proving.take_over_doubt(key, doubt));
         proving.await_holders();
         proving.start_later();
@@ -435,7 +431,6 @@ impl Proving {
         self.review_rolls();
         self.review_spares();
         self.record_waits();
-        self.close_tabs();
         while let Some((_, task, is_later)) = self.stalled.pop_front_if(|it| it.0 <= self.now) {
             if let Work::Account(_) = task.work {
                 self.retire(task.number);

@@ -53,13 +53,12 @@ impl Proving {
         for (run, waited) in self.waits_for_keys().chain(self.waits_for_slices()).chain(unread) {
             longest.entry(run).and_modify(|it: &mut Time| *it = waited.max(*it)).or_insert(waited);
         }
-        longest.into_iter().for_each(|(run, it)| self.record_wait(run, it, BETWEEN_RECORDS));
+        longest.into_iter().for_each(|(run, it)| self.record_wait(run, it));
     }
 
-    /// Once it has grown by `step`.
-    pub(super) fn record_wait(&mut self, run: Id, waited: Time, step: Time) {
+    fn record_wait(&mut self, run: Id, waited: Time) {
         let is_owed = self.journals.contains_key(&run) && !self.audits.unsolved.contains(&run);
-        if is_owed && waited >= self.waited.get(&run).unwrap_or(&0) + step {
+        if is_owed && waited >= self.waited.get(&run).unwrap_or(&0) + BETWEEN_RECORDS {
             self.waited.insert(run, waited);
             self.emit(Event::Commit(vec![put(key::waited(run), &waited)]));
         }

@@ -27,7 +27,7 @@ const ARCHIVE_LAG: u64 = 1024;
 const DRAFTED_CHUNKS: usize = 8192;
 /// The least and the most that one run counts as.
 const CHUNKS_A_RUN: (usize, usize) = (16, 256);
-/// The least that a run counts as while it waits for idle cores, for lots or for its upload's end.
+/// The least that a run counts as while it waits for idle cores, or for its upload's end.
 const CHUNKS_A_SLOW_RUN: usize = 64;
 
 pub struct Feed {
@@ -278,7 +278,7 @@ impl Proving {
         let mut unpaid = BTreeMap::<_, (Unpaid, usize)>::new();
         // An unsolved run has its receipt, and may keep its journal for ever.
         let waiting = self.journals.iter().filter(|(run, _)| !self.audits.unsolved.contains(run));
-        let is_slow = |run| self.is_replayed_in_turns(run) || self.open_tabs.contains_key(&run);
+        let is_slow = |run| self.is_replayed_in_turns(run);
         let slow = self.failures(is_slow);
         for (&run, journal) in waiting.filter(|(_, it)| it.record.proved.is_some()) {
             let (own, slow_chunks) = unpaid.entry(&journal.record.tenant).or_default();

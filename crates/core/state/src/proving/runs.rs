@@ -91,7 +91,6 @@ impl Proving {
     /// Carries on with a run that is, or is about to be, on record.
     pub fn take_over(&mut self, spec: RunSpec, manifest: Stored) {
         let (id, _handling) = (spec.job.run, Handling(spec.job.run));
-        self.accept_lots(&spec.job);
         if !self.has_whole_journal(id) {
             tracing::error!(run = %id, "its journal is damaged");
             return self.emit(Event::Stuck(id));

@@ -1,4 +1,4 @@
-//! The calculator that a tenant has given one of its circuits, and the pay for running it.
+//! The calculator that a tenant has given one of its circuits, and what workers once earned by running it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -40,14 +40,14 @@ impl From<CalculatorRecord> for CalculatorInfo {
     }
 }
 
-/// The lots of one batch that workers have truly answered.
+/// The lots of one batch that workers truly answered under format 8 or 9.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Calculated {
     /// Of each, in microseconds of one core.
     pub cost: u64,
     /// By worker, the first witness of each.
     pub lots: BTreeMap<Address, Vec<u16>>,
-    /// The digests of those that are still out. It is empty once the batch wants no more answers.
+    /// The digests of those that were still out.
     #[serde(deserialize_with = "none_at_the_end")]
     pub offered: BTreeSet<Digest>,
     /// The digest of their `CutKey`.
@@ -56,11 +56,6 @@ pub struct Calculated {
 }
 
 impl Calculated {
-    /// This worker has truly answered the lot that begins with the witness `first`.
-    pub fn add(&mut self, (worker, first): (Address, u16)) {
-        self.lots.entry(worker).or_default().push(first);
-    }
-
     /// The worker and the first witness of each lot.
     pub fn each(&self) -> impl Iterator<Item = (Address, u16)> {
         self.lots.iter().flat_map(|(&worker, own)| own.iter().map(move |&first| (worker, first)))

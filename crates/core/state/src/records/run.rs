@@ -10,8 +10,7 @@ use shardproof_protocol::{Address, Id, JobName, Verdict, api::VerdictSummary};
 use shardproof_prover::{Outline, Plan};
 
 use super::{
-    Calculated, Manifest, Stored, decode, encode, receipt::none_at_the_end,
-    stored::INLINE_ENTRY_BYTES,
+    Calculated, Stored, decode, encode, receipt::none_at_the_end, stored::INLINE_ENTRY_BYTES,
 };
 use crate::{
     keys::SliceRef,
@@ -40,7 +39,7 @@ pub struct RunRecord {
     /// The digest of its statement. It is zero in a record from before format 8.
     #[serde(deserialize_with = "none_at_the_end")]
     pub statement: Digest,
-    /// The lots that its receipt pays for.
+    /// The lots that its receipt pays for. Only formats 8 and 9 had any.
     #[serde(deserialize_with = "none_at_the_end")]
     pub calculated: Option<Calculated>,
     /// The service's latest fork when it began.
@@ -109,7 +108,7 @@ impl RunRecord {
             poison_jobs: 0,
             first_receipt,
             statement: spec.statement,
-            calculated: spec.calculated.as_deref().cloned(),
+            calculated: None,
             fork: None,
             marking: Marking::InStep,
             began: spec.began,
@@ -122,14 +121,9 @@ impl RunRecord {
         self.outline.clone().into()
     }
 
-    /// That of a run which is over at once, and only pays for the lots in `spec`.
-    pub fn of_lots(spec: &RunSpec, plan: &Plan, first_receipt: u64) -> Self {
-        let empty = Manifest { public: vec![], log_chunk: spec.key.log_chunk, slices: vec![] };
-        let record = Self::new(spec, Stored::Inline(encode(&empty).into()), plan, first_receipt);
-        // It reads no key, and with no cut it is never taken for another run of its statement.
-        // It names no folder, so it keeps none from the collector.
-        let inputs = RunInputs { cut: Digest::default(), upload: spec.job.run, ..record.inputs };
-        Self { inputs, proved: Some(false), ..record }
+    /// Whether it stands only for lots that were given out, and never answered.
+    pub fn is_of_unanswered_lots(&self) -> bool {
+        self.proved == Some(false) && self.calculated.as_ref().is_some_and(|it| it.lots.is_empty())
     }
 
     /// Whether it has ended in a proof.
@@ -232,7 +226,7 @@ pub struct DoubtRecord {
     pub cut: Digest,
     /// Whose folder holds the slices.
     pub upload: Id,
-    /// Encoded. It is empty for a false lot.
+    /// Encoded. It is empty for a false lot, which only formats 8 and 9 recorded.
     pub request: Bytes,
     /// With only the digests of their answers.
     pub replies: Vec<Testimony>,

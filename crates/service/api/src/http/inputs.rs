@@ -103,10 +103,10 @@ struct StatedInputs {
     inputs: Box<RawValue>,
 }
 
-/// Submit a batch as its inputs, for workers to calculate
+/// Submit a batch as its inputs and its statement
 ///
-/// Like the call without a statement, but workers run the calculator, and so see the inputs. The
-/// leader checks their answers against the statement. An input that gives other values fails the job.
+/// Like the call without a statement, but an input that gives other public values fails the job.
+/// Its witnesses need not all fit in memory at once.
 #[utoipa::path(put, path = "/v1/batches/{batch}/stated-inputs", tag = "submitting",
     params(("batch" = u64, Path), Batch, Named),
     request_body = StatedInputs,

@@ -21,7 +21,6 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 use super::bad_request;
 use super::compiled::{Compiled, Purpose};
-use super::pilots::Pilots;
 use super::rooms::{FIRST_TURN, Lease, Rooms};
 
 /// A tenant has so much beside what all share, so a small batch waits for no large one.
@@ -30,7 +29,6 @@ const RESERVED_BYTES: u64 = 512 << 20;
 const COMPILING_SECONDS: u64 = 600;
 
 pub struct Calculators {
-    pub pilots: Pilots,
     pub kept: Compiled,
     threads: usize,
     /// One tenant may take half of them.
@@ -43,8 +41,6 @@ pub struct Calculators {
 
 struct Share {
     threads: Semaphore,
-    /// For brief work, so that no long calculation keeps a worker's answer off the record.
-    spare_thread: Semaphore,
     memory: Arc<Semaphore>,
     reserved: Arc<Semaphore>,
     compiling: Arc<tokio::sync::Mutex<()>>,
@@ -53,8 +49,6 @@ struct Share {
 /// Witnesses, which count against their tenant until this is dropped.
 pub struct Made {
     pub witnesses: Vec<Witness>,
-    /// The CPU time of them all.
-    pub time: Duration,
     _room: Room,
 }
 
@@ -71,7 +65,6 @@ impl Calculators {
     pub fn new(threads: NonZero<u16>, memory_mib: u32) -> Arc<Self> {
         let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
         Arc::new(Self {
-            pilots: Pilots::default(),
             threads: cores.min(threads.get().into()),
             rooms: Rooms::new(memory_mib),
             share_mib: memory_mib / 2,
@@ -160,8 +153,8 @@ impl Calculators {
         let _threads = share.threads.acquire_many(wished as u32).await;
         let (own, inputs) = (calculator.clone(), Arc::new(inputs));
         let work = move |room: Room, wanted: &Wanted| {
-            let (witnesses, time) = own.calculate(&inputs, room.threads, wanted)?;
-            Ok(Made { witnesses, time, _room: room })
+            let witnesses = own.calculate(&inputs, room.threads, wanted)?;
+            Ok(Made { witnesses, _room: room })
         };
         self.run(&share, wished, |threads| calculator.calculating_bytes(count, threads), work).await
     }
@@ -188,23 +181,6 @@ impl Calculators {
         self.run(&share, 1, |threads| calculator.calculating_bytes(1, threads), work)
             .await?
             .map_err(refusal)
-    }
-
-    /// Does work of the leader's own, which takes little memory, on one of the tenant's threads.
-    pub fn briefly<T: Send + 'static, W: FnOnce() -> T + Send + 'static>(
-        &self,
-        tenant: &str,
-        work: W,
-    ) -> impl Future<Output = Result<T, ApiError>> + use<T, W> {
-        let share = self.share(tenant);
-        async move {
-            let _thread = tokio::select! {
-                biased;
-                thread = share.threads.acquire() => thread,
-                spare = share.spare_thread.acquire() => spare,
-            };
-            spawn_low_priority(work).await.map_err(refusal)
-        }
     }
 
     /// Does `work` in a [`Self::room`]. It is stopped if the caller leaves, and begun again if it is evicted.
@@ -269,8 +245,8 @@ impl Calculators {
         let new = || {
             let [memory, reserved] =
                 [self.share_mib as usize, 1].map(|it| Semaphore::new(it).into());
-            let [threads, spare_thread] = [self.threads, 1].map(Semaphore::new);
-            Arc::new(Share { threads, spare_thread, memory, reserved, compiling: Arc::default() })
+            let threads = Semaphore::new(self.threads);
+            Arc::new(Share { threads, memory, reserved, compiling: Arc::default() })
         };
         self.shares
             .lock()

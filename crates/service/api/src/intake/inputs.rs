@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::{StreamExt, future::ready, stream};
+use futures::{StreamExt, future::ready};
 use shardproof_calculator::{Error, Input, MAX_BYTES};
 use shardproof_circuit::Witness;
 use shardproof_coordinator::records::{CalculatorRecord, Statement};
@@ -19,15 +19,15 @@ use shardproof_slicing::{Stop, blocking};
 use shardproof_verifier::{Fr, parse_public};
 
 use super::calculators::refusal;
-use super::lots::Stated;
 use super::plain::{first_flaw, outgrown, shard};
+use super::stated::Stated;
 use super::submission::uncalculated;
 use super::unstated::Unstated;
 use super::upload::Upload;
 use super::{Incoming, Intake, bad_request, discard};
 
-/// Of its inputs that a calculation holds: the call's own, the calculator's and the lots'.
-const COPIES: u64 = 3;
+/// Of its inputs that a calculation holds: the call's own and the calculator's.
+const COPIES: u64 = 2;
 
 /// All that tells one call from another.
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -66,7 +66,6 @@ impl Intake {
     }
 
     /// A whole batch from one body of JSON, whose share of memory is `held` until its inputs have their own.
-    /// With its `public` inputs, workers calculate it.
     pub async fn submit_inputs(
         self: &Arc<Self>,
         (leader, tenant): (Leader, String),
@@ -135,7 +134,7 @@ impl Intake {
         let public = made.witnesses.iter().map(|it| it.public(key.verifying.public_inputs as u32));
         let public = public.collect::<Result<Vec<_>, _>>().map_err(bad_request)?.concat();
         let fill = |upload| async move {
-            let bad = slice(&upload, &Vec::from_iter(0..count), &made.witnesses, digest).await;
+            let bad = slice(&upload, 0, &made.witnesses, digest).await;
             let wrong = match &bad {
                 Ok(Some(SlicedWitness::Bad { witness, .. })) => Some(usize::from(*witness)),
                 _ => None,
@@ -154,7 +153,7 @@ impl Intake {
     async fn through_upload<F: Future<Output = Result<SlicedWitness, ApiError>>>(
         &self,
         leader: Leader,
-        &Call { ref tenant, batch, circuit, deadline_s, public: ref stated, .. }: &Call,
+        &Call { ref tenant, batch, circuit, deadline_s, digest, public: ref stated, .. }: &Call,
         key: Arc<CutKey>,
         witnesses: u16,
         public: Vec<Fr>,
@@ -162,7 +161,11 @@ impl Intake {
     ) -> Result<JobStatus, ApiError> {
         let statement = Statement::new(circuit, witnesses, &public);
         let info = UploadInfo { batch, statement, key };
-        let terms = Terms { is_uncalculated: stated.is_some(), ..Terms::unseen(deadline_s) };
+        let terms = Terms {
+            is_uncalculated: stated.is_some(),
+            inputs: stated.as_ref().map(|_| digest),
+            ..Terms::unseen(deadline_s)
+        };
         let id = match self.open_under(&leader, tenant, &info, public.clone(), terms).await? {
             Opened::Job(job) => return Ok(*job),
             Opened::Upload(id) => id,
@@ -171,22 +174,19 @@ impl Intake {
     }
 }
 
-/// Stores the slices of `witnesses`, whose `numbers` rise. Returns the flaw of one, if there is any.
+/// Stores the slices of `witnesses`, which are numbered from `first`. Returns the flaw of one, if there is any.
 pub(super) async fn slice(
     upload: &Upload,
-    numbers: &[u16],
+    first: u16,
     witnesses: &[Witness],
     digest: Digest,
 ) -> Result<Option<SlicedWitness>, ApiError> {
-    let (shard, mut rest, mut runs) = (|chunk| shard(upload, chunk), witnesses, Vec::new());
-    for run in numbers.chunk_by(|one, next| one + 1 == *next) {
-        let own = rest.split_off(..run.len()).expect("each has a number");
-        runs.push(upload.allowance.slicer.batch(&upload.key, (run[0], own), ready, shard));
-    }
-    match upload.store_all(stream::iter(runs).flatten().boxed(), drop).await {
+    let shard = |chunk| shard(upload, chunk);
+    let slices = upload.allowance.slicer.batch(&upload.key, (first, witnesses), ready, shard);
+    match upload.store_all(slices.boxed(), drop).await {
         Ok(()) => Ok(None),
         Err(Stop::Flawed { witness, flaw }) => {
-            let wrong = witnesses[numbers.partition_point(|&it| it < witness)].clone();
+            let wrong = witnesses[usize::from(witness - first)].clone();
             let flaw = first_flaw(upload, wrong, flaw).await?;
             Ok(Some(SlicedWitness::Bad { digest, witness, flaw }))
         }

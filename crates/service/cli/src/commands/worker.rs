@@ -48,11 +48,8 @@ pub struct Args {
     /// the notice that its machine gets.
     #[arg(long, env = "SHARDPROOF_NOTICE", default_value_t = 20)]
     notice: u32,
-    // It keeps tenants' code off the machine. Off, since a worker then loses the pay for lots, and the
-    // leader does their work. Turn it on where Wasmtime's sandbox is not enough. See
-    // journal/calculators-on-the-fleet.md.
-    /// Calculate no witnesses, and so run no WebAssembly of tenants.
-    #[arg(long, env = "SHARDPROOF_NO_CALCULATORS")]
+    /// Does nothing, since workers run no code of tenants. Earlier versions did.
+    #[arg(long, hide = true)]
     no_calculators: bool,
     // It spares the leader's link, which otherwise carries this worker's inputs. Off, since a hostile
     // coordinator could then have the worker call its neighbours. Turn it on if the bucket is on the
@@ -112,9 +109,6 @@ pub fn run_wrapped<L: Logic>(
         keep_ticket(MarketClient::new(market)?, worker, file.clone())?;
         args.ticket = Some(file);
     }
-    // Only Linux can keep a calculator's process from the key.
-    let refuses = args.no_calculators || !cfg!(target_os = "linux");
-    let wrap = |core: Core| wrap(if refuses { core.without_calculators() } else { core });
     match run_process(args.prepare_process(1), wrap)? {
         Departure::Drained => output.yes(json!({ "banned": false }), "the worker has left"),
         Departure::Banned(reason) => {

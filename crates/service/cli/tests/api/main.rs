@@ -33,7 +33,6 @@ mod lone;
 #[path = "../common/lookup_circuit.rs"]
 mod lookup_circuit;
 mod lookups;
-mod lots;
 mod mending;
 mod metadata_files;
 mod narrow_link;
@@ -57,6 +56,7 @@ mod setups;
 mod several;
 mod spans;
 mod stacked;
+mod stated;
 mod stopped;
 mod storage;
 mod tags;

@@ -34,7 +34,6 @@ pub(super) fn message(
     let mut enclosed = Vec::new();
     let sources = match &mut order {
         Order::Assign { sources, .. } | Order::Prefetch { sources } => Some(sources),
-        Order::Calculate(commission) => Some(&mut commission.sources),
         _ => None,
     };
     if let Some(sources) = sources {

@@ -115,7 +115,6 @@ impl Grants {
                     request.reads().map(|input| (!input.kind.is_key()).then_some(request.job.run));
                 sources.iter().zip(runs).map(|(source, run)| grant(source, run)).collect()
             }
-            Order::Calculate(it) => it.sources.iter().map(|source| grant(source, None)).collect(),
             Order::Prefetch { sources } => {
                 sources.iter().map(|source| grant(source, None)).collect()
             }

@@ -49,7 +49,6 @@ impl RateLimiter {
 
     pub fn ordered(&self, order: &Order) {
         let (inputs, answer_bytes) = match order {
-            Order::Calculate(it) => (it.sources.len() as u64, MAX_REPORT_BYTES as u64),
             Order::Assign { sources, .. } => (sources.len() as u64, MAX_REPORT_BYTES as u64),
             Order::Prefetch { sources } => (sources.len() as u64, 0),
             Order::Recall(_) => (0, MAX_REPORT_BYTES as u64),

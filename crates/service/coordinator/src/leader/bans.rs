@@ -40,9 +40,8 @@ impl Leader {
                 it.verdict_feed().unread_page_of(address).filter(|_| !it.is_convict(address))
             }))?;
             let id = driver.core.join(address, hello)?;
-            let handing_in = leader.recall_lots(driver, address, &orders);
             driver.sessions.insert(id, orders);
-            Ok(Session { leader, id, handing_in })
+            Ok(Session { leader, id })
         });
         let session: Result<Session> = session.await?;
         let is_forbidden = session.as_ref().is_err_and(|it| it.code == ErrorCode::Forbidden);

@@ -12,6 +12,6 @@ impl Leader {
 
     /// It answers only if it still leads afterwards, so no other leader has given those workers work.
     pub async fn drain(&self, drain: Drain) -> Result<Drained> {
-        self.call(|core| core.drain(drain)).await.provisional()?
+        self.call(|core| core.fleet(|it| it.drain(drain))).await.provisional()?
     }
 }

@@ -180,5 +180,5 @@ fn spec(task: &Audit, key: &[u8], upload: Id) -> Result<RunSpec, TaskError> {
     let RunInputs { circuit, cut, .. } = inputs;
     let key = Arc::new(CutKey::from_bytes(key).map_err(TaskError::lost)?);
     let (job, witnesses) = (JobName { tenant, batch, run: task.run }, outline.stacking.witnesses);
-    Ok(RunSpec { job, circuit, cut, key, witnesses, statement, upload, began, calculated: None })
+    Ok(RunSpec { job, circuit, cut, key, witnesses, statement, upload, began })
 }

@@ -6,21 +6,28 @@ use shardproof_coordinator::{
     keys,
     ledger::{FinishedUpload, Prior},
     proving::Work,
-    records::{Cause, Lookup, Manifest, ReceiptRecord, Statement, Stored},
+    records::{Cause, Manifest, Statement, Stored},
     storing::StoredValue,
     task_error::TaskError,
     time::SECOND,
 };
 use shardproof_digest::Digest;
-use shardproof_protocol::{Id, SignedReceipt, api::Receipt};
+use shardproof_protocol::{Id, api::Receipt};
 use shardproof_verifier::format_public;
 
-use crate::lots::{WORKER, idle, tab};
 use crate::rig::{CIRCUIT, slices};
 use crate::service::{CHUNKS, Script, Service, truth};
 
 /// Of the upload's chunks.
 const ARRIVED: u32 = 5;
+
+/// A service whose first job has been cancelled, and has its receipt.
+async fn idle() -> Service {
+    let mut service = Service::start(4).await;
+    service.core.ledger(|it| it.cancel("tenant", 0)).unwrap();
+    service.run(SECOND, truth).await;
+    service
+}
 
 fn open(service: &mut Service) -> Id {
     let public = service.cut.public.clone();
@@ -63,12 +70,7 @@ async fn submit(service: &mut Service, upload: Id) {
 /// Those of the upload's batch, once nothing is left to do.
 async fn receipts(service: &mut Service) -> Vec<Receipt> {
     service.run(3 * SECOND, truth).await;
-    let mut all = Vec::new();
-    for (_, found) in service.core.proving(|it| it.receipts(0, usize::MAX)) {
-        let Lookup::Here(stored) = found else { panic!("nothing is archived") };
-        let record: ReceiptRecord = stored.load(&service.resources.blobs).await.unwrap();
-        all.push(SignedReceipt::from(record).receipt);
-    }
+    let mut all = service.all_receipts().await;
     all.retain(|it| it.batch == 1);
     assert_eq!(BTreeSet::from_iter(all.iter().map(|it| it.run)).len(), all.len());
     assert!(service.core.keep().journals.is_empty());
@@ -135,28 +137,6 @@ async fn one_that_a_rival_stopped_is_paid_apart_from_the_job_that_it_later_becom
     let all = receipts(&mut service).await;
     assert_eq!(paid(&all, upload), Vec::from_iter(0..ARRIVED));
     assert!(all.iter().any(|it| it.proved && it.run != upload));
-}
-
-#[tokio::test]
-async fn early_steps_and_lots_share_one_receipt_whichever_ends_first() {
-    for (has_lots, is_deleted_first) in [(true, true), (true, false), (false, true)] {
-        let (mut service, upload) = begun(truth).await;
-        let tab = tab(&mut service.core, upload);
-        if is_deleted_first {
-            service.core.ledger(|it| it.abandon(upload));
-            service.run(SECOND, truth).await;
-            assert!(service.core.keep().uploads.contains(&upload));
-        }
-        service.core.ledger(|ledger| {
-            has_lots.then(|| ledger.pay_lots_apart(tab));
-            ledger.drop_tab(upload);
-            ledger.abandon(upload);
-        });
-        let all = receipts(&mut service).await;
-        assert_eq!(paid(&all, upload), Vec::from_iter(0..ARRIVED));
-        let lots = all[0].workers.iter().filter(|it| it.worker == WORKER).flat_map(|it| &it.lines);
-        assert_eq!(lots.filter(|it| it.credit.is_earned()).count(), 2 * usize::from(has_lots));
-    }
 }
 
 #[tokio::test]

@@ -5,9 +5,8 @@ use std::iter::from_fn;
 use shardproof_circuit::generate::Kind;
 use shardproof_coordinator::{
     keys::SliceRef,
-    ledger::{Event, FinishedUpload, Ledger, Limits, Prior},
-    records::{BatchContents, Calculated, Cause, Lookup, SpanPlan, Statement, Stored, key},
-    spec::RunSpec,
+    ledger::{Event, FinishedUpload, Ledger, Limits, Prior, Terms},
+    records::{Cause, Lookup, BatchContents, SpanPlan, Statement, Stored, key},
     time::{MILLISECOND, SECOND},
 };
 use shardproof_digest::Digest;
@@ -295,44 +294,14 @@ fn early_work_stops_once_its_batch_or_its_statement_is_taken() {
 }
 
 #[test]
-fn lots_are_asked_for_only_if_a_run_would_pay_and_those_with_no_run_are_a_miss() {
-    let first_tab = std::cell::OnceCell::new();
-    // Whether lots would be asked for, and how two that were answered anyway are settled.
-    let outcome = |desk: &mut Desk, batch, statement, is_deleted| {
-        let upload = desk.open(batch, statement);
-        let tab = desk.ledger.open_tab(upload, Digest::of(&upload.0));
-        let would_pay = tab.is_some();
-        let tab = first_tab.get_or_init(|| tab.unwrap()).clone();
-        if is_deleted {
-            desk.ledger.abandon(upload);
-        }
-        let lots = [(Address([1; 20]), vec![0, 1])].into();
-        let calculated = Some(Calculated { cost: 1, lots, ..Calculated::default() }.into());
-        desk.ledger.credit_lots(RunSpec { upload, calculated, ..tab });
-        if !is_deleted {
-            desk.finish(upload, statement, 1);
-        }
-        let settled = |event| if let Event::LotsSettled(_, it) = event { Some(it) } else { None };
-        (would_pay, Vec::from_iter(desk.events().into_iter().filter_map(settled)))
-    };
-    let (desk, paid, unasked) = (&mut desk(), (true, vec![Some(2)]), (false, vec![None]));
-    assert_eq!(outcome(desk, 0, 0, false), paid);
-    assert_eq!(outcome(desk, 1, 0, false), unasked, "a twin");
-    assert_eq!(outcome(desk, 2, 2, true), (true, vec![None]), "deleted meanwhile");
-    assert_eq!(outcome(desk, 2, 2, false), paid);
-    desk.ledger.cancel(TENANT, 2).unwrap();
-    assert_eq!(outcome(desk, 2, 2, false), unasked, "a repeat of a cancelled job");
-    assert_eq!(outcome(desk, 2, 3, false), paid, "another statement in its place");
-    desk.ledger.set_spans(TENANT, SpanSettings { mode: SpanMode::Only, from: None });
-    assert_eq!(outcome(desk, 3, 4, false), unasked, "left to a span");
-}
-
-#[test]
-fn the_same_inputs_restart_no_cancelled_job_though_a_worker_gave_other_slices() {
+fn the_same_inputs_restart_no_cancelled_job_though_it_had_other_slices() {
     let mut desk = desk();
     for (inputs, witness, is_started) in [(1, 1, true), (1, 2, false), (2, 3, true)] {
-        let upload = desk.open(0, 0);
-        desk.ledger.open_tab(upload, Digest([inputs; 32]));
+        let terms = Terms { inputs: Some(Digest([inputs; 32])), ..Terms::default() };
+        let (public, prior) = (desk.public(0), Prior::default());
+        let statement = Statement::new(CIRCUIT, 1, &public);
+        let upload =
+            desk.ledger.open(TENANT, 0, statement, public, terms, &prior).unwrap().unwrap();
         desk.finish(upload, 0, witness);
         assert_eq!(desk.ledger.live_runs().len(), usize::from(is_started));
         desk.ledger.cancel(TENANT, 0).unwrap();

@@ -1,148 +1,139 @@
-//! A lot that was examined is paid once, whatever becomes of its batch, and its worker can prove that.
+//! No lot is given out any more. Those that formats 8 and 9 recorded are still paid once, or judged.
 
+use bytes::Bytes;
+use shardproof_accountable::{Testimony, try_bundle};
+use shardproof_digest::Digest;
 use shardproof_coordinator::{
-    core::Core,
-    ledger::{FinishedUpload, Prior},
-    payroll,
-    records::{Calculated, Cause, Lookup, ReceiptRecord, key, put},
-    spec::RunSpec,
-    storing::StoredValue,
+    evidence, keys, payroll,
+    records::{Calculated, DoubtRecord, Manifest, RunInputs, RunRecord, Stored, encode, key, put},
     time::SECOND,
 };
-use shardproof_digest::Digest;
-use shardproof_protocol::api::{Receipt, SpanMode, SpanSettings};
-use shardproof_protocol::{Address, Id, Payslip, Promised, SignedReceipt};
+use shardproof_protocol::api::{Credit, Receipt};
+use shardproof_protocol::{FalseLot, Id, Identity, JobName, Lot, Payslip, Reply};
+use shardproof_store::Write;
 
-use crate::rig::{CIRCUIT, open};
 use crate::service::{Service, truth};
+use crate::trial::address;
 
-/// It answers two lots, and nothing else.
-pub const WORKER: Address = Address([7; 20]);
+/// It has answered lots, and nothing else.
+const WORKER: u8 = 7;
 const COST: u64 = 1000;
+const TAB: Id = Id([5; 16]);
 
-/// A service whose first job has been cancelled, and has its receipt.
-pub async fn idle() -> Service {
-    let mut service = Service::start(4).await;
-    service.core.ledger(|it| it.cancel("tenant", 0)).unwrap();
+/// A service with no worker, and the record of its live run.
+async fn live() -> (Service, Id, RunRecord) {
+    let mut service = Service::start(0).await;
     service.run(SECOND, truth).await;
-    service
+    let (run, journal) = service.store.records().unwrap().proving.journals.pop_first().unwrap();
+    (service, run, journal.record)
 }
 
-pub fn tab(core: &mut Core, upload: Id) -> RunSpec {
-    let lots = [(WORKER, vec![0, 1])].into();
-    let calculated = Some(Calculated { cost: COST, lots, ..Calculated::default() }.into());
-    RunSpec { calculated, ..core.ledger(|it| it.open_tab(upload, Digest::default())).unwrap() }
+fn answered(firsts: &[u16]) -> Calculated {
+    let lots = (!firsts.is_empty()).then(|| (address(WORKER), firsts.to_vec()));
+    Calculated { cost: COST, lots: lots.into_iter().collect(), ..Calculated::default() }
 }
 
-fn credit(core: &mut Core, upload: Id) {
-    let tab = tab(core, upload);
-    core.ledger(|it| it.credit_lots(tab));
+/// The record of batch 1, which has no run, and whose leader died while a lot was out.
+fn tab(like: RunRecord, firsts: &[u16]) -> Write {
+    let empty = Manifest { public: vec![], log_chunk: like.outline.log_chunk, slices: vec![] };
+    let manifest = Stored::Inline(encode(&empty).into());
+    let inputs = RunInputs { cut: Digest::default(), upload: TAB, manifest, ..like.inputs };
+    let calculated = Some(Calculated { offered: [Digest::of(b"out")].into(), ..answered(firsts) });
+    put(key::run(TAB), &RunRecord { batch: 1, inputs, proved: Some(false), calculated, ..like })
 }
 
-/// The only one that names the worker. It must pay for both lots.
-async fn receipt(service: &mut Service) -> Receipt {
+/// The records of a false lot of that batch, with a slice of this length.
+fn false_lot(service: &Service, bytes: usize) -> Vec<Write> {
+    let (job, shards) =
+        (JobName { tenant: "tenant".into(), batch: 1, run: TAB }, &service.cut.shards);
+    let lot = Lot {
+        job: job.clone(),
+        first: 2,
+        witnesses: 1,
+        calculator: Digest::default(),
+        inputs: Digest::default(),
+        shards: shards.iter().map(|it| Digest::of(it)).collect(),
+        public: service.cut.public.clone(),
+    };
+    let answer = Lot::answer(&[vec![0; bytes]]);
+    let claim = Lot::claim(lot.digest(), Digest::of(&answer));
+    let reply = Reply::sign(&Identity::from_seed([WORKER; 32]), claim, answer);
+    let bundle = FalseLot::new(lot, &reply, vec![Bytes::new(); shards.len()]).to_bytes();
+    let folder = Id([6; 16]);
+    let doubt = DoubtRecord {
+        job: JobName { run: folder, ..job },
+        cut: Digest::of(&service.cut.key.to_bytes()),
+        upload: folder,
+        request: Bytes::new(),
+        replies: vec![Testimony::from(&reply).brief()],
+        key_bytes: shards.iter().map(|it| it.len() as u64).collect(),
+        slices: Vec::new(),
+        memory_bytes: 1,
+        bundle: Vec::new(),
+    };
+    let pieces = bundle.chunks(256 << 10).map(Bytes::copy_from_slice).enumerate();
+    let pieces = pieces.map(|(number, piece)| put(key::false_lot(folder, number), &piece));
+    pieces.chain([put(key::doubt(Digest::of(&encode(&doubt))), &doubt)]).collect()
+}
+
+/// A new leader finds these records too.
+async fn upgrade(service: &mut Service, writes: Vec<Write>) {
+    let mut store = service.store.clone();
+    store.apply(writes);
+    service.elect_on(store);
     service.run(2 * SECOND, truth).await;
-    let mut all = Vec::new();
-    for (_, found) in service.core.proving(|it| it.receipts(0, usize::MAX)) {
-        let Lookup::Here(stored) = found else { panic!("nothing is archived") };
-        let record =
-            stored.salvage::<ReceiptRecord>(&service.resources.blobs).await.unwrap().unwrap();
-        all.push(SignedReceipt::from(record).receipt);
-    }
-    all.retain(|it| it.workers.iter().any(|it| it.worker == WORKER));
-    let [receipt] = all.try_into().unwrap();
-    assert_eq!(Payslip::of(&receipt, WORKER).earned(), 2 * COST);
-    assert!(service.core.keep().journals.is_empty());
-    receipt
 }
 
-/// The same, where the worker would have a claim if the receipt left its lots out.
-async fn promised_receipt(service: &mut Service) -> Receipt {
-    let receipt = receipt(service).await;
-    let notes =
-        payroll::accepted(service.core.proving(|it| it.take_acceptances()), Default::default());
+fn earned(receipt: &Receipt) -> u64 {
+    Payslip::of(receipt, address(WORKER)).earned()
+}
+
+#[tokio::test]
+async fn a_live_job_is_proved_and_pays_for_its_lots_at_the_costs_that_its_notes_state() {
+    let (mut service, run, record) = live().await;
+    let record = RunRecord { calculated: Some(answered(&[0, 1])), ..record };
+    upgrade(&mut service, vec![put(key::run(run), &record)]).await;
+    (0..4).for_each(|worker| service.join(worker));
+    service.run(20 * SECOND, truth).await;
+    let [receipt] = service.all_receipts().await.try_into().unwrap();
+    assert_eq!((receipt.run, receipt.proved, earned(&receipt)), (run, true, 2 * COST));
+    let accepted = service.core.proving(|it| it.take_acceptances());
+    let notes = payroll::accepted(accepted, Default::default());
+    assert!(!notes.is_empty());
     assert!(notes.iter().all(|it| it.terms.as_ref().unwrap().costs == receipt.costs));
-    let (promised, paid) =
-        (&Promised::gather(&notes)[&(WORKER, receipt.run)], Payslip::of(&receipt, WORKER));
-    assert_eq!(promised.shortfall(&paid), None);
-    assert_eq!(promised.shortfall(&Payslip { lines: vec![], ..paid }).unwrap().cost, 2 * COST);
-    receipt
 }
 
 #[tokio::test]
-async fn a_worker_has_a_claim_for_the_lots_of_a_proved_batch() {
-    let mut service = idle().await;
-    service.submit_after("tenant", CIRCUIT, 1, credit).await;
-    assert!(promised_receipt(&mut service).await.proved);
-}
-
-#[tokio::test]
-async fn lots_are_paid_though_their_batch_fails_or_is_deleted() {
-    for ending in ["fails", "is deleted", "was deleted while lots were out"] {
-        let mut service = idle().await;
-        let upload = open(&mut service.core, &service.cut, 1);
-        let tab = tab(&mut service.core, upload);
-        let public =
-            service.cut.public.iter().map(|it| *it + shardproof_verifier::Fr::from(1)).collect();
-        let witness = Err(Cause::UnsatisfiedWitness.with("its last input is wrong"));
-        let flawed = FinishedUpload { public, digest: Digest::default(), witness };
-        service.core.ledger(|ledger| {
-            if ending.starts_with("was") {
-                ledger.abandon(upload);
-            }
-            ledger.credit_lots(tab);
-            match ending {
-                "fails" => {
-                    assert_eq!(ledger.submit("tenant", upload, flawed, &Prior::default()), Ok(1))
-                }
-                _ => ledger.abandon(upload),
-            }
-        });
-        let receipt = promised_receipt(&mut service).await;
-        assert_eq!((receipt.batch, receipt.proved), (1, false), "it {ending}");
+async fn those_of_a_batch_with_no_run_are_paid_once_and_unanswered_ones_leave_nothing() {
+    for (firsts, receipts) in [(&[0, 1][..], &[2 * COST][..]), (&[], &[])] {
+        let (mut service, _, record) = live().await;
+        upgrade(&mut service, vec![tab(record, firsts)]).await;
+        upgrade(&mut service, Vec::new()).await;
+        assert_eq!(Vec::from_iter(service.all_receipts().await.iter().map(earned)), receipts);
+        assert!(!service.store.0.contains_key(&key::run(TAB)));
     }
 }
 
 #[tokio::test]
-async fn so_they_are_if_it_is_left_to_a_span_meanwhile() {
-    let mut service = idle().await;
-    let meanwhile = |core: &mut Core, upload| {
-        credit(core, upload);
-        core.ledger(|it| it.set_spans("tenant", SpanSettings { mode: SpanMode::Only, from: None }));
-    };
-    service.submit_after("tenant", CIRCUIT, 1, meanwhile).await;
-    assert!(!promised_receipt(&mut service).await.proved);
-}
+async fn a_false_one_convicts_before_its_batch_is_paid_though_a_shard_was_damaged() {
+    for bytes in [1, 500 << 10] {
+        let (mut service, _, record) = live().await;
+        let (blobs, shard) =
+            (service.resources.blobs.clone(), Bytes::from(service.cut.shards[0].clone()));
+        blobs.put(&keys::key(Digest::of(&shard)), "damaged".into()).await.unwrap();
+        let writes = false_lot(&service, bytes).into_iter().chain([tab(record, &[0])]).collect();
+        upgrade(&mut service, writes).await;
+        service.run(20 * SECOND, truth).await;
+        assert_eq!(service.all_receipts().await, []);
 
-#[tokio::test]
-async fn lots_have_the_same_run_if_a_restore_brings_back_their_tab() {
-    let mut service = idle().await;
-    let mut recorded = None;
-    let record = |core: &mut Core, upload| {
-        let tab = tab(core, upload);
-        recorded = Some(put(key::run(tab.job.run), &core.proving(|it| it.record_lots(&tab))));
-        core.ledger(|it| it.credit_lots(tab));
-    };
-    let mut backup = service.store.clone();
-    service.submit_after("tenant", CIRCUIT, 1, record).await;
-    let paid = receipt(&mut service).await;
-
-    backup.apply(recorded.into_iter().collect());
-    (service.core, service.store) = (backup.elect(service.now, &service.cut).unwrap(), backup);
-    service.sessions.clear();
-    let again = receipt(&mut service).await;
-    assert_eq!((again.run, again.proved), (paid.run, false));
-    assert!(paid.began.is_some() && again.began == paid.began, "one run has one price");
-}
-
-#[tokio::test]
-async fn the_next_leader_pays_them_if_this_one_dies_before_their_receipt() {
-    let mut service = idle().await;
-    let upload = open(&mut service.core, &service.cut, 1);
-    let tab = tab(&mut service.core, upload);
-    service.core.ledger(|it| it.pay_lots_apart(tab));
-    service.store.follow(&mut service.core);
-    service.core = service.store.elect(service.now, &service.cut).unwrap();
-    service.sessions.clear();
-    assert!(!receipt(&mut service).await.proved);
+        blobs.put(&keys::key(Digest::of(&shard)), shard).await.unwrap();
+        service.run(20 * SECOND, truth).await;
+        let [receipt] = service.all_receipts().await.try_into().unwrap();
+        assert_eq!(receipt.workers[0].lines[0].credit, Credit::Forfeited);
+        let [verdict] = service.core.proving(|it| it.verdicts(0, 9)).try_into().unwrap();
+        assert_eq!((verdict.worker, &verdict.step[..]), (address(WORKER), Lot::STEP));
+        let bundle = evidence::assemble(&service.resources, verdict.evidence).await.unwrap();
+        assert_eq!(try_bundle(&bundle).unwrap().unwrap().worker(), verdict.worker);
+        assert!(!service.store.0.keys().any(|it| it.starts_with("false-lot/")));
+    }
 }

@@ -6,7 +6,6 @@ mod alone;
 mod audits;
 mod blame;
 mod bodies;
-mod drains;
 mod early;
 mod first_batch;
 mod flood;

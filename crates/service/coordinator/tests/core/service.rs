@@ -11,12 +11,15 @@ use shardproof_coordinator::{
     keys,
     ledger::{FinishedUpload, Prior},
     proving::Task,
-    records::{Manifest, Statement, Stored},
+    records::{Lookup, Manifest, ReceiptRecord, Statement, Stored},
     storing::StoredValue,
     time::{MILLISECOND, SECOND, Time},
 };
 use shardproof_digest::Digest;
-use shardproof_protocol::{Hello, Id, Identity, Order, Reply, Report, Request, api::WorkerState};
+use shardproof_protocol::{
+    Hello, Id, Identity, Order, Reply, Report, Request, SignedReceipt,
+    api::{Receipt, WorkerState},
+};
 use shardproof_prover::fixture::Fixture;
 use shardproof_store::{Blobs, Write};
 use shardproof_verifier::format_public;
@@ -176,7 +179,7 @@ impl Service {
                 },
                 Action::Order(session, order) => self.obey(session, order, script),
                 Action::Run(task) => self.tasks.push_back(task),
-                Action::Archive(_) | Action::Changed(_) | Action::LotEnded(..) => {}
+                Action::Archive(_) | Action::Changed(_) => {}
             }
         }
         let awaited = self.core.awaited();
@@ -194,6 +197,16 @@ impl Service {
                 self.core.proving(|proving| proving.finished(task, done));
             }
         }
+    }
+
+    pub async fn all_receipts(&mut self) -> Vec<Receipt> {
+        let mut all = Vec::new();
+        for (_, found) in self.core.proving(|it| it.receipts(0, usize::MAX)) {
+            let Lookup::Here(stored) = found else { panic!("nothing is archived") };
+            let record = stored.salvage::<ReceiptRecord>(&self.resources.blobs).await.unwrap().unwrap();
+            all.push(SignedReceipt::from(record).receipt);
+        }
+        all
     }
 
     pub fn commit(&mut self, number: u64, writes: Vec<Write>) {

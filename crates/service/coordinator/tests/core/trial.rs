@@ -123,7 +123,6 @@ impl Trial {
         let key = cut.key.clone();
         Self {
             spec: RunSpec {
-                calculated: None,
                 began: 0,
                 job: job(),
                 circuit: CIRCUIT,

@@ -66,18 +66,12 @@ pub enum Behaviour {
     Mute,
     /// Answers though the request is cancelled, or its run ends. So its lie is told however late.
     Insist,
-    /// A lot with one bit changed.
-    FalseLot,
-    /// For each lot, the answer to its first: a witness of another statement.
-    StaleLot,
-    /// Compiles calculators, and answers no lot.
-    SitOnLots,
     /// A wrong commitment to the wires, in the batches whose spoiled attempt is on a tape. The error is
     /// always the same and messages add up, so that attempt is the same whichever chunk has the lie.
     TapedLie,
 }
 
-const NAMES: [(&str, Behaviour); 33] = [
+const NAMES: [(&str, Behaviour); 30] = [
     ("honest", Behaviour::Honest),
     ("lie:wires", Behaviour::Lie(Step::Wires)),
     ("lie:lanes", Behaviour::Lie(Step::Lanes)),
@@ -107,9 +101,6 @@ const NAMES: [(&str, Behaviour); 33] = [
     ("mute", Behaviour::Mute),
     ("just-late", Behaviour::JustLate),
     ("insist", Behaviour::Insist),
-    ("false-lot", Behaviour::FalseLot),
-    ("stale-lot", Behaviour::StaleLot),
-    ("sit-on-lots", Behaviour::SitOnLots),
     ("taped-lie", Behaviour::TapedLie),
 ];
 

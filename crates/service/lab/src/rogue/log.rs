@@ -10,7 +10,7 @@ use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use shardproof_digest::Digest;
-use shardproof_protocol::{Address, Id, JobName, Lot, Request};
+use shardproof_protocol::{Address, Id, Request};
 use shardproof_prover::InputKind::{Basis, Shard};
 use shardproof_prover::{Query, Step};
 
@@ -97,21 +97,6 @@ impl Log {
         }
     }
 
-    /// A false lot has no step of the prover, so it is a line of the log, and no [`Record`].
-    pub(super) fn write_false_lot(&self, worker: Address, lot: &Lot, answer: &[u8]) {
-        let JobName { tenant, batch, run } = &lot.job;
-        if let Sink::Lines(lines) =
-            &mut *self.sink.lock().expect("a rogue does not outlive a panic")
-        {
-            let line = json!({
-                "event": Event::Lie, "worker": worker, "tenant": tenant, "batch": batch, "run": run,
-                "chunk": lot.first, "step": Lot::STEP,
-                "request": Lot::claim(lot.digest(), Digest::of(answer)),
-            });
-            write_line(lines, line);
-        }
-    }
-
     pub(super) fn write(&self, event: Event, worker: Address, request: &Request) {
         if event != Event::Lie && !self.requests {
             return;
@@ -152,9 +137,7 @@ pub fn read_log(path: impl AsRef<Path>) -> Result<Vec<Record>> {
     let read = || {
         let text = fs::read_to_string(&path)?;
         let whole = text.split_inclusive('\n').filter(|line| line.ends_with('\n'));
-        let mut lines: Vec<Value> = whole.map(serde_json::from_str).collect::<Result<_, _>>()?;
-        lines.retain(|line| line["step"] != Lot::STEP);
-        anyhow::Ok(lines.iter().map(Record::deserialize).collect::<Result<_, _>>()?)
+        anyhow::Ok(whole.map(serde_json::from_str).collect::<Result<_, _>>()?)
     };
     read().with_context(|| format!("cannot read {}", path.as_ref().display()))
 }

@@ -31,8 +31,8 @@ use crate::tape::{Player, is_spoilable};
 pub use anchor::ACCOMPLICE;
 pub use behaviour::Behaviour;
 use lies::{
-    Forgery, cancelling, false_lot, false_refusal, false_selectors, fitted_helper, garbage,
-    malformed, one_value, other_witness, stale, two_answers, zero_helper,
+    Forgery, cancelling, false_refusal, false_selectors, fitted_helper, garbage, malformed,
+    one_value, other_witness, stale, two_answers, zero_helper,
 };
 pub use log::{Event, Log, Record, read_log, read_logs};
 pub use script::{Control, Script};
@@ -71,7 +71,6 @@ pub struct Rogue {
     insistence: insistence::Insistence,
     silent: bool,
     past: stale::Past,
-    lots: false_lot::Forger,
     doubles: other_witness::Doubles,
     cancelled_in: BTreeSet<Id>,
     nerve: just_late::Nerve,
@@ -151,11 +150,6 @@ impl Logic for Rogue {
                 }
                 match action {
                     Action::Compute(task) => out.push(Action::Compute(self.rig(now, task))),
-                    Action::Calculate(mut calculation) => {
-                        let (log, worker) = (self.log.clone(), self.me());
-                        self.lots.rig(&self.script.standing(), &mut calculation, log, worker);
-                        out.push(Action::Calculate(calculation));
-                    }
                     Action::Report(Report::Reply(reply)) => self.deliver(now, reply, worked),
                     Action::Report(Report::Pong) => {
                         let delay = self.pong_delay();
@@ -203,7 +197,6 @@ impl Rogue {
             insistence: Default::default(),
             silent: false,
             past: Default::default(),
-            lots: Default::default(),
             doubles: Default::default(),
             cancelled_in: BTreeSet::new(),
             nerve: Default::default(),
@@ -273,10 +266,6 @@ impl Rogue {
                 let spoiling = self.plans.values().filter(|plan| plan.has(Behaviour::Spoiler));
                 let runs: BTreeSet<_> = spoiling.map(|plan| plan.request.job.run).collect();
                 runs.into_iter().for_each(|run| self.pact.dismissed(self.me(), run));
-            }
-            Order::Calculate(commission) => {
-                let sits = self.script.standing().contains(&Behaviour::SitOnLots);
-                return !sits || commission.lot.witnesses == 0;
             }
             Order::Prefetch { .. } | Order::Move { .. } | Order::Recall(_) | Order::Ping => {}
         }

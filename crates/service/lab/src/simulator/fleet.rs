@@ -572,7 +572,6 @@ impl World {
                 // The model lets it run to its end, as one does that is past its last checkpoint.
                 Action::Stop(_) => {}
                 Action::Renew => self.hang_up(number),
-                Action::Calculate(_) => unreachable!("no tenant sends inputs"),
                 Action::Exit => unreachable!("nobody is drained"),
             }
         }

@@ -62,15 +62,3 @@ impl Machine {
         self.spare.lock().expect("no holder panics")
     }
 }
-
-/// Runs `work` on a new thread that gets a tenth of a core from one that proves. A child inherits that.
-pub(super) fn spawn_low_priority(work: impl FnOnce() + Send + 'static) {
-    let give_way = |_| {
-        // Elsewhere it would apply to the whole process.
-        #[cfg(target_os = "linux")]
-        let _ = rustix::process::nice(10);
-    };
-    // As a pool, or its parallel loops would take every core.
-    let thread = rayon::ThreadPoolBuilder::new().num_threads(1).start_handler(give_way).build();
-    thread.expect("the system allows more threads").spawn(work);
-}

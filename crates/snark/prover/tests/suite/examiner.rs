@@ -21,7 +21,6 @@ fn it_slices_as_the_slicer_does_and_accepts_that() {
     for log_chunk in [0, 2, 5, 9] {
         let cut = sample.cut(log_chunk);
         let examiner = Examiner::new(&cut.shards).unwrap();
-        assert_eq!(examiner.slices(&sample.witness()).unwrap(), cut.slices);
         assert!(examiner.accepts(&[(&cut.public[..], &cut.slices[..]); 9]));
         assert!(!examiner.accepts(&[(&cut.public[..], &cut.slices[1..])]));
     }

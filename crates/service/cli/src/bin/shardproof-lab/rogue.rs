@@ -29,7 +29,7 @@ pub struct Conduct {
     /// other-witness, zero-helper, fitted-helper, cancel-up, cancel-down, false-refusal, stale,
     /// two-answers, malformed, lie-then-silent, garbage, grab, spoiler, sleeper, wait:MS, far:MS,
     /// slow:FACTOR, just-late, staircase:INDEX/FLEET, understate, rejoin, anchor, mute, insist,
-    /// false-lot, stale-lot, sit-on-lots, taped-lie.
+    /// taped-lie.
     #[arg(long, value_delimiter = ',', default_value = "honest")]
     behaviour: Vec<Behaviour>,
     /// A file that replaces --behaviour while it is not empty. It is read for each request.

@@ -79,7 +79,7 @@ async fn a_command_leaves_a_tape_for_the_next_and_a_wrong_one_fails_no_proof_or_
 }
 
 #[tokio::test]
-async fn a_leader_and_its_workers_give_the_same_jobs_with_a_tape_as_without() {
+async fn a_leader_gives_the_same_jobs_with_a_tape_as_without() {
     let service = Service::start(SMALL).await;
     for (name, error) in [("good", 0), ("other", 5)] {
         circom::compile(service.folder.0.path(), name, &squares(error));
@@ -102,22 +102,17 @@ async fn a_leader_and_its_workers_give_the_same_jobs_with_a_tape_as_without() {
     assert_eq!(send(0, batch(0..8)).await.statement, first.statement);
     assert_eq!(send(1, batch(20..28)).await.state, JobState::Published);
 
-    // The first lots have workers compile, the next start their traces, and later ones meet tapes.
     let public = parse_public(&alice.proof(1).await.unwrap().public).unwrap();
-    for turn in 1..8 {
-        let (mut inputs, mut public) = (batch(20..28), public.clone());
-        inputs.rotate_left(turn);
-        public.rotate_left(turn);
-        let (number, options) = (1 + turn as u64, SubmitOptions::default());
-        alice.submit_stated_inputs(circuit, number, &inputs, &public, options).await.unwrap();
-        assert_eq!(service.settled(number).await.state, JobState::Published);
-    }
-    assert_eq!(service.impatient("operator").verdicts(0).await.unwrap(), []);
+    let (mut inputs, mut public, options) = (batch(20..28), public, SubmitOptions::default());
+    inputs.rotate_left(1);
+    public.rotate_left(1);
+    alice.submit_stated_inputs(circuit, 2, &inputs, &public, options).await.unwrap();
+    assert_eq!(service.settled(2).await.state, JobState::Published);
 
     // Its witnesses break the circuit, by the tape too.
     alice.set_calculator(circuit, &service.folder.path("other.wasm")).await.unwrap();
-    let without = send(9, batch([3, 4])).await.failure.unwrap();
+    let without = send(3, batch([3, 4])).await.failure.unwrap();
     eventually("the other tape", async || tapes() == 2).await;
     assert_eq!(without.code, FailureCode::UnsatisfiedWitness);
-    assert_eq!(send(10, batch([3, 5])).await.failure.unwrap().reason, without.reason);
+    assert_eq!(send(4, batch([3, 5])).await.failure.unwrap().reason, without.reason);
 }

@@ -71,17 +71,7 @@ fn versions(statement: Statement) -> &'static [Version] {
 
 fn new_proof(of @ Statement { circuit, witnesses, digest: statement }: Statement) -> Proved {
     let (job, cut, key, upload) = (rig::job(), CIRCUIT, CUT.key.clone(), Id::default());
-    let spec = RunSpec {
-        job,
-        circuit,
-        cut,
-        key,
-        witnesses,
-        statement,
-        upload,
-        began: 0,
-        calculated: None,
-    };
+    let spec = RunSpec { job, circuit, cut, key, witnesses, statement, upload, began: 0 };
     Proved::once_saved(&spec, &public(versions(of)), &PROOF).1(Stored::Inline(Default::default()))
 }
 

@@ -2,7 +2,6 @@
 //! so two rogues that tell the same lie agree byte for byte.
 
 pub(super) mod cancelling;
-pub(super) mod false_lot;
 pub(super) mod false_refusal;
 pub(super) mod false_selectors;
 pub(super) mod fitted_helper;
