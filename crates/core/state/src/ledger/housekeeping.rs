@@ -12,7 +12,7 @@ use shardproof_writes::{MAX_WRITES, Write};
 use super::{Ledger, spans::is_spans};
 use crate::{
     records::{
-        Cause, Due, FloorRecord, JobRecord, Place, ArchiveBatch, BatchContents, Stage, Statement,
+        ArchiveBatch, BatchContents, Cause, Due, FloorRecord, JobRecord, Place, Stage, Statement,
         StatementRecord, encode, key, put,
     },
     spec::JobInputs,

@@ -7,12 +7,12 @@
 //! trial could convict, and the run stays as unsolved. Once the key is mended, a second receipt pays
 //! those who are then cleared.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use shardproof_accountable::Run;
 use shardproof_digest::Digest;
 use shardproof_protocol::{Address, Id};
 
+use super::context::Context;
 use super::{
     Event, Proving, TASK_RETRY_DELAY,
     tasks::{Task, Work},
@@ -31,8 +31,26 @@ const LONGEST_DELAY: Time = 60 * SECOND;
 /// How long a receipt waits for a key.
 const PATIENCE: Time = 24 * 3600 * SECOND;
 
+/// By the task that waits.
+#[derive(Default)]
+pub struct KeyWaits(BTreeMap<u64, KeyWait>);
+
+impl KeyWaits {
+    pub fn has(&self, task: u64) -> bool {
+        self.0.contains_key(&task)
+    }
+
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn remove(&mut self, task: u64) {
+        self.0.remove(&task);
+    }
+}
+
 /// A task that waits for a damaged key.
-pub struct KeyWait {
+struct KeyWait {
     key: Digest,
     since: Time,
     /// When the run will have waited for a day, under this leader and earlier ones.
@@ -66,28 +84,29 @@ impl Proving {
         let is_awaited =
             matches!(&task.work, Work::Compute(it) if !it.computation.is_only_for_evidence());
         // Errors prove no loss, so they fail no job.
-        if matches!(error, TaskError::Unreadable(..)) && is_awaited && self.is_asking(task.run) {
+        if matches!(error, TaskError::Unreadable(..)) && is_awaited && self.runs.is_asking(task.run)
+        {
             tracing::warn!(run = %task.run, "a task will be tried again: {error}");
             return self.stall(task, TASK_RETRY_DELAY);
         }
-        let suspect = self.take_suspect(&task);
+        let suspect = self.cx.take_suspect(&task);
         let barred = if may_convict { self.relapsed(&task, suspect) } else { Vec::new() };
         if barred.is_empty() {
-            self.fail_unless_spared(&task, error);
+            self.cx.fail_unless_spared(&task, error);
         } else if is_awaited {
             tracing::error!(run = %task.run, ?barred, "benched workers have spoiled it: {error}");
-            self.emit(Event::Stuck(task.run));
+            self.cx.emit(Event::Stuck(task.run));
         }
-        let (run, since) = (task.run, self.now);
-        let record = self.journals.get(&run).map(|it| &it.record);
+        let (run, since) = (task.run, self.cx.now);
+        let record = self.cx.journals.get(&run).map(|it| &it.record);
         let of_run = record.map(|it| (it.tenant.clone(), it.inputs.cut, it.inputs.upload));
-        let doubt = self.doubts.get(&task.number).map(|it| &it.record);
+        let doubt = self.cx.doubts.of_task(task.number);
         let of_doubt = doubt.map(|it| (it.job.tenant.clone(), it.cut, it.upload));
         let Some((tenant, cut, upload)) = of_run.or(of_doubt).filter(|_| may_convict) else {
             return self.retire(task.number);
         };
-        self.bench(cut, suspect, &barred);
-        let day_ends = since + self.patience_left(run, PATIENCE);
+        self.runs.bench(cut, suspect, &barred);
+        let day_ends = since + self.audits.patience_left(run, PATIENCE);
         let (overdue_at, doubted) = (day_ends, doubted(&task.work));
         let wait = KeyWait {
             key,
@@ -102,152 +121,122 @@ impl Proving {
             cut,
             upload,
         };
-        let wait = self.key_waits.entry(task.number).or_insert(wait);
-        let waited = self.now - wait.since;
-        if wait.overdue_at <= self.now {
+        let wait = self.cx.key_waits.0.entry(task.number).or_insert(wait);
+        let waited = self.cx.now - wait.since;
+        if wait.overdue_at <= self.cx.now {
             self.stop_waiting(run);
         }
         self.stall(task, (waited / 8).clamp(SECOND, LONGEST_DELAY));
     }
 
-    /// An audit lacks the key for the trials of these workers. If that is one worker, it is benched,
-    /// as the leader whose blame first lacked the key had benched it.
-    pub(super) fn await_key(&mut self, run: Id, key: KeyName, untried: &BTreeSet<Address>) {
-        let task = self.task(run, Work::AwaitKey(key));
-        self.tasks
-            .insert(task.number, (run, untried.first().copied().filter(|_| untried.len() == 1)));
-        self.emit(Event::Run(task));
-    }
-
     fn stop_waiting(&mut self, run: Id) {
-        for wait in self.key_waits.values_mut().filter(|wait| wait.run == run) {
-            wait.overdue_at = self.now + PATIENCE;
+        for wait in self.cx.key_waits.0.values_mut().filter(|wait| wait.run == run) {
+            wait.overdue_at = self.cx.now + PATIENCE;
         }
-        let has_ended = self.journals.contains_key(&run) && !self.is_live(run);
-        if has_ended && !self.audits.unsolved.contains(&run) {
-            self.overdue.insert(run);
-        }
-    }
-
-    /// Whether the run's audit and its receipt must wait.
-    pub(super) fn awaits_tasks(&self, run: Id) -> bool {
-        self.awaits_work(run) || self.awaits_spares(run)
-    }
-
-    /// Whether it has a task that those must wait for.
-    pub(super) fn awaits_work(&self, run: Id) -> bool {
-        let is_excused = |task| self.overdue.contains(&run) && self.key_waits.contains_key(task);
-        self.replays.has(run)
-            || self.tasks.iter().any(|(task, (of, _))| *of == run && !is_excused(task))
-            || self.has_false_lot(run)
-    }
-
-    fn key_waits_of(&self, run: Id) -> impl Iterator<Item = &KeyWait> {
-        self.key_waits.values().filter(move |wait| wait.run == run)
-    }
-
-    pub(super) fn lacks_a_key(&self, run: Id) -> bool {
-        self.key_waits_of(run).next().is_some()
-    }
-
-    /// Whether it has lacked one for so long that no other run's receipt waits for its audit.
-    pub(super) fn has_long_lacked_a_key(&self, run: Id) -> bool {
-        self.key_waits_of(run).any(|wait| wait.day_ends <= self.now)
-    }
-
-    /// Each with its run, and how much of the day has passed.
-    pub(super) fn waits_for_keys(&self) -> impl Iterator<Item = (Id, Time)> {
-        self.key_waits.values().map(|it| (it.run, PATIENCE - it.day_ends.saturating_sub(self.now)))
-    }
-
-    /// Those whose doubted replies in this run cannot be judged until a key is mended.
-    pub(super) fn doubted_without_key(&self, run: Id) -> Vec<Address> {
-        self.key_waits_of(run).flat_map(|wait| &wait.doubted).copied().collect()
+        self.audits.make_overdue(&self.cx, run);
     }
 
     /// A registration has stored this cut's keys, so the tasks that wait for them need no delay.
     pub(crate) fn keys_stored(&mut self, cut: Digest) {
-        let own = self.key_waits.iter().filter(|(_, wait)| wait.cut == cut);
-        self.wake(&own.map(|(&task, _)| task).collect());
-    }
-
-    pub(super) fn tasks_without(&self, key: Digest) -> impl Iterator<Item = u64> {
-        self.key_waits.iter().filter(move |(_, wait)| wait.key == key).map(|(&task, _)| task)
-    }
-
-    /// The one worker whom the task would convict. From now on it waits on the bench instead.
-    fn take_suspect(&mut self, task: &Task) -> Option<Address> {
-        let suspect = self.tasks.get_mut(&task.number).and_then(|(_, suspect)| suspect.take());
-        match self.doubts.get(&task.number).map(|it| &it.record.replies[..]) {
-            Some([only]) => Some(only.worker),
-            _ => suspect,
-        }
+        let own = self.cx.key_waits.0.iter().filter(|(_, wait)| wait.cut == cut);
+        self.cx.tasks.wake(self.cx.now, &own.map(|(&task, _)| task).collect());
     }
 
     /// Those whom another run has benched, and whose answers may be why this one needs the task.
     /// Their word must not fail its job.
     fn relapsed(&self, task: &Task, suspect: Option<Address>) -> Vec<Address> {
-        let Some(live) = self.runs.get(&task.run) else { return Vec::new() };
-        let signers = || live.run.journal().signers().into_iter().chain(doubted(&task.work));
+        let Some(run) = self.runs.run(task.run) else { return Vec::new() };
+        let signers = || run.journal().signers().into_iter().chain(doubted(&task.work));
         let suspects: BTreeSet<_> = suspect.map_or_else(|| signers().collect(), |it| [it].into());
-        let earlier = self.key_waits.values().filter(|it| it.run != task.run);
-        let benched = earlier.filter(|it| it.cut == live.places.spec.cut).flat_map(|it| it.suspect);
+        let earlier = self.cx.key_waits.0.values().filter(|it| it.run != task.run);
+        let benched = earlier
+            .filter(|it| it.cut == self.runs.places(task.run).spec.cut)
+            .flat_map(|it| it.suspect);
         suspects.intersection(&benched.collect()).copied().collect()
-    }
-
-    /// Only its trial could tell whether a suspect is honest. Until then it may work for other cuts,
-    /// where a lie would convict it. In this one a lie would cost a run, so it is the last resort.
-    fn bench(&mut self, cut: Digest, suspect: Option<Address>, barred: &[Address]) {
-        if suspect.is_some_and(|worker| self.benched.entry(cut).or_default().insert(worker)) {
-            self.news.extend(self.runs.keys());
-        }
-        barred.iter().for_each(|&worker| self.with_runs_of(cut, |run| run.suspend(worker)));
-    }
-
-    pub(super) fn barred(&self, cut: Digest) -> impl Iterator<Item = Address> {
-        self.key_waits.values().filter(move |it| it.cut == cut).flat_map(|it| &it.barred).copied()
-    }
-
-    fn with_runs_of(&mut self, cut: Digest, call: impl Fn(&mut Run)) {
-        for (&id, live) in self.runs.iter_mut().filter(|(_, it)| it.places.spec.cut == cut) {
-            call(&mut live.run);
-            self.news.push(id);
-        }
-    }
-
-    /// Once no trial waits for a cut's keys, each of its suspects has been convicted or cleared.
-    pub(super) fn release_suspects(&mut self) {
-        let is_mended = |cut: &Digest| self.key_waits.values().all(|wait| wait.cut != *cut);
-        for (cut, all) in Vec::from_iter(self.benched.extract_if(.., |cut, _| is_mended(cut))) {
-            self.with_runs_of(cut, |run| all.iter().for_each(|&worker| run.reinstate(worker)));
-        }
     }
 
     /// The witnesses that stay for a damaged key. That is no tenant's fault.
     pub fn uploads_kept_for_keys(&self) -> BTreeSet<Id> {
-        self.key_waits.values().map(|wait| wait.upload).collect()
+        self.cx.key_waits.0.values().map(|wait| wait.upload).collect()
     }
 
     /// What each circuit's runs wait for. Nothing but refusing new jobs bounds their number without
     /// forgetting a lie.
     pub(crate) fn pauses(&self) -> Pauses {
         let (mut pauses, mut runs) = (Pauses::new(), BTreeSet::new());
-        for KeyWait { key, run, tenant, cut, barred, .. } in self.key_waits.values() {
+        for KeyWait { key, run, tenant, cut, barred, .. } in self.cx.key_waits.0.values() {
             runs.insert((tenant, *run));
             let pause = pauses.entry((tenant.clone(), *cut)).or_default();
             (pause.key, pause.bars_workers) =
                 (Some(*key), pause.bars_workers || !barred.is_empty());
         }
-        for (run, record) in self.trials_without_slices() {
+        for (run, record) in self.audits.trials_without_slices(&self.cx) {
             runs.insert((&record.tenant, run));
             let pause = pauses.entry((record.tenant.clone(), record.inputs.cut)).or_default();
             pause.witnesses.insert((record.batch, record.statement));
         }
         for ((tenant, _), pause) in &mut pauses {
             pause.refuses_jobs = runs.iter().filter(|it| it.0 == tenant).count() >= MOST_WAITING
-                || self.key_waits.values().filter(|it| it.tenant == *tenant).count()
+                || self.cx.key_waits.0.values().filter(|it| it.tenant == *tenant).count()
                     >= MOST_REPLAYS_WAITING;
         }
         pauses
+    }
+}
+
+impl Context {
+    /// An audit lacks the key for the trials of these workers. If that is one worker, it is benched,
+    /// as the leader whose blame first lacked the key had benched it.
+    pub fn await_key(&mut self, run: Id, key: KeyName, untried: &BTreeSet<Address>) {
+        let suspect = untried.first().copied().filter(|_| untried.len() == 1);
+        let task = self.tasks.add_against(suspect, run, Work::AwaitKey(key));
+        self.emit(Event::Run(task));
+    }
+
+    fn key_waits_of(&self, run: Id) -> impl Iterator<Item = &KeyWait> {
+        self.key_waits.0.values().filter(move |wait| wait.run == run)
+    }
+
+    pub fn lacks_a_key(&self, run: Id) -> bool {
+        self.key_waits_of(run).next().is_some()
+    }
+
+    /// Whether it has lacked one for so long that no other run's receipt waits for its audit.
+    pub fn has_long_lacked_a_key(&self, run: Id) -> bool {
+        self.key_waits_of(run).any(|wait| wait.day_ends <= self.now)
+    }
+
+    /// Each with its run, and how much of the day has passed.
+    pub fn waits_for_keys(&self) -> impl Iterator<Item = (Id, Time)> {
+        self.key_waits
+            .0
+            .values()
+            .map(|it| (it.run, PATIENCE - it.day_ends.saturating_sub(self.now)))
+    }
+
+    /// Those whose doubted replies in this run cannot be judged until a key is mended.
+    pub fn doubted_without_key(&self, run: Id) -> Vec<Address> {
+        self.key_waits_of(run).flat_map(|wait| &wait.doubted).copied().collect()
+    }
+
+    pub fn tasks_without(&self, key: Digest) -> impl Iterator<Item = u64> {
+        self.key_waits.0.iter().filter(move |(_, wait)| wait.key == key).map(|(&task, _)| task)
+    }
+
+    /// The one worker whom the task would convict. From now on it waits on the bench instead.
+    fn take_suspect(&mut self, task: &Task) -> Option<Address> {
+        let suspect = self.tasks.take_suspect(task.number);
+        match self.doubts.of_task(task.number).map(|it| &it.replies[..]) {
+            Some([only]) => Some(only.worker),
+            _ => suspect,
+        }
+    }
+
+    pub fn barred(&self, cut: Digest) -> impl Iterator<Item = Address> {
+        self.key_waits.0.values().filter(move |it| it.cut == cut).flat_map(|it| &it.barred).copied()
+    }
+
+    pub fn lacks_a_key_of(&self, cut: Digest) -> bool {
+        self.key_waits.0.values().any(|wait| wait.cut == cut)
     }
 }

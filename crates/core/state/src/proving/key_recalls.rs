@@ -7,6 +7,7 @@ use bytes::Bytes;
 use shardproof_digest::Digest;
 use shardproof_protocol::{Address, Id, Recall};
 
+use super::context::Context;
 use super::{
     Event, Proving,
     pieces::Pieces,
@@ -104,17 +105,18 @@ impl KeyRecalls {
 impl Proving {
     /// The task lacks this key. Returns whether it should wait for a worker to hand that back.
     pub(super) fn recall_key(&mut self, task: &Task, key: KeyName) -> bool {
-        self.key_recalls.seek(key, task.run, self.now);
-        let is_early = self.now < self.key_recalls.returning_until && self.is_asking(task.run);
-        let sought = self.key_recalls.sought.get_mut(&key.digest).expect("it is sought");
-        let waits = (sought.is_awaited() || is_early) && !self.key_waits.contains_key(&task.number);
+        self.cx.key_recalls.seek(key, task.run, self.cx.now);
+        let is_early =
+            self.cx.now < self.cx.key_recalls.returning_until && self.runs.is_asking(task.run);
+        let sought = self.cx.key_recalls.sought.get_mut(&key.digest).expect("it is sought");
+        let waits = (sought.is_awaited() || is_early) && !self.cx.key_waits.has(task.number);
         sought.tasks.extend(waits.then_some(task.number));
         waits
     }
 
     /// `holders` gives the workers who say that they have a key, the most trusted first.
     pub fn review_key_recalls(&mut self, holders: impl Fn(Digest) -> Vec<Address>) {
-        let (all, now, mut woken) = (&mut self.key_recalls.sought, self.now, BTreeSet::new());
+        let (all, now, mut woken) = (&mut self.cx.key_recalls.sought, self.cx.now, BTreeSet::new());
         all.retain(|_, it| it.is_in_hand() || now < it.wanted.1 + MEMORY);
         let mut in_hand = all.values().filter(|it| it.is_in_hand()).count();
         for (&key, sought) in all {
@@ -123,11 +125,11 @@ impl Proving {
             }
             if matches!(sought.stage, Stage::Due | Stage::Exhausted) {
                 let unasked = holders(key).into_iter().filter(|it| !sought.asked.contains(it));
-                let next = unasked.min_by_key(|&it| Some(it) != self.key_recalls.last_sender);
+                let next = unasked.min_by_key(|&it| Some(it) != self.cx.key_recalls.last_sender);
                 sought.stage = match next {
                     Some(sender) if in_hand < KEYS_AT_ONCE => {
                         let pieces = Pieces::new(sought.wanted.0, [(key, sought.bytes)]);
-                        self.events.extend(pieces.next().map(|it| Event::Recall(sender, it)));
+                        self.cx.events.extend(pieces.next().map(|it| Event::Recall(sender, it)));
                         sought.asked.insert(sender);
                         (sought.senders, in_hand) = (sought.senders + 1, in_hand + 1);
                         Stage::Coming { sender, pieces, due: now + PATIENCE }
@@ -140,11 +142,13 @@ impl Proving {
                 woken.append(&mut sought.tasks);
             }
         }
-        self.wake(&woken);
+        self.cx.tasks.wake(self.cx.now, &woken);
     }
+}
 
+impl Context {
     /// Takes a worker's answer to a recall, if that was of a key.
-    pub(super) fn key_recalled(&mut self, worker: Address, recall: Recall, piece: &Bytes) {
+    pub fn key_recalled(&mut self, worker: Address, recall: Recall, piece: &Bytes) {
         let Some(Sought { stage, .. }) = self.key_recalls.sought.get_mut(&recall.slice) else {
             return;
         };
@@ -170,11 +174,11 @@ impl Proving {
     }
 
     /// The key has been written again, or that has failed.
-    pub(super) fn key_kept(&mut self, key: Digest) {
+    pub fn key_kept(&mut self, key: Digest) {
         let sought = self.key_recalls.sought.get_mut(&key).expect("it stays while it is in hand");
         sought.stage = Stage::Kept(self.now);
         let mut woken = std::mem::take(&mut sought.tasks);
         woken.extend(self.tasks_without(key));
-        self.wake(&woken);
+        self.tasks.wake(self.now, &woken);
     }
 }

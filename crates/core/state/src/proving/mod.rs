@@ -1,60 +1,54 @@
 //! Carries out what each [`Run`](shardproof_accountable::Run) asks for: its records become commits,
 //! its computations become tasks, and its verdicts become bans. A run's journal ends as a receipt.
 //!
+//! A run goes from `runs` through `audits` to `receipts`, which keep their state to themselves and
+//! share a `context`. This file passes results between them, and `calls` has what others may ask.
+//!
 //! It has no I/O of its own. It describes that as [`tasks`], which the driver runs.
 
-mod acceptance;
-mod allowlists;
 mod audits;
-mod bodies;
+mod calls;
+mod context;
 mod damaged_keys;
 mod doubts;
-mod early;
 mod key_recalls;
-mod lost_slices;
-mod marking;
-mod patience;
 mod pieces;
 mod places;
+mod queue;
 mod receipts;
-mod replays;
 mod runs;
 mod spares;
 pub mod tasks;
 mod verdicts;
 
-use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
-    ops::Range,
-    sync::Arc,
-};
+use std::{collections::BTreeSet, sync::Arc};
 
 use rand::SeedableRng;
 use rand_chacha::ChaCha12Rng;
 use shardproof_accountable::{self as accountable, Durable};
 use shardproof_digest::Digest;
-use shardproof_protocol::{Address, Id, Recall, api::Overview};
+use shardproof_protocol::{Address, Id, Recall};
 use shardproof_prover::Grouping;
 use shardproof_writes::{MAX_WRITES, Write};
 
+use self::audits::Sequel;
 pub(crate) use self::places::HeldInputs;
+use self::tasks::{Audit, Audited};
+use self::{
+    audits::Audits, context::Context, key_recalls::KeyRecalls, receipts::Receipts, runs::Runs,
+    verdicts::Filing,
+};
 pub use self::{
-    acceptance::Acceptance,
     places::{Places, chunk_keys, slice_source},
+    runs::Acceptance,
     tasks::{Done, Task, Work},
     verdicts::Conviction,
 };
-use self::{
-    audits::Audits, damaged_keys::KeyWait, doubts::Doubt, early::Early, key_recalls::KeyRecalls,
-    lost_slices::SliceWait, receipts::Feed, replays::Replays, runs::Live, spares::Spares,
-};
 use crate::{
     instruments::Instruments,
-    panics::{Handling, STRIKES_ALLOWED},
+    panics::Handling,
     proofs::Proved,
-    records::{
-        Convict, Effort, FailureRecord, Journal, ProvingRecords, Stored, VerdictRecord, Verdicts,
-    },
+    records::{Convict, Effort, FailureRecord, ProvingRecords, Stored, VerdictRecord},
     spec::RunSpec,
     task_error::TaskError,
     time::{MILLISECOND, SECOND, Time},
@@ -63,6 +57,8 @@ use crate::{
 const TASK_RETRY_DELAY: Time = 250 * MILLISECOND;
 /// A panic may come again, but it may also have been for want of a thread.
 const AFTER_A_PANIC: Time = 60 * SECOND;
+/// Audits run one at a time, so one that cannot end must leave the others room.
+const BETWEEN_AUDITS: Time = 10 * SECOND;
 
 /// How runs are proved.
 #[derive(Clone, Debug)]
@@ -151,56 +147,11 @@ enum Move {
 
 /// Every run that is live or waits for its receipt, and the feeds of verdicts and receipts.
 pub struct Proving {
-    rules: Rules,
-    now: Time,
-    rng: ChaCha12Rng,
-    journals: BTreeMap<Id, Journal>,
-    runs: BTreeMap<Id, Live>,
-    early: Early,
-    /// The runs that earlier leaders recorded.
-    inherited: BTreeSet<Id>,
-    /// The runs that the scheduler should read again at once.
-    news: Vec<Id>,
-    verdicts: Verdicts,
-    convicts: BTreeSet<Address>,
-    /// Liars whose evidence a task is storing, and the tasks that found the same liars meanwhile.
-    filing: BTreeMap<Address, u64>,
-    behind_filing: Vec<(Task, accountable::Outcome)>,
-    acceptances: VecDeque<(Time, Acceptance)>,
+    cx: Context,
+    runs: Runs,
     audits: Audits,
-    replays: Replays,
-    /// By the task that waits.
-    key_waits: BTreeMap<u64, KeyWait>,
-    key_recalls: KeyRecalls,
-    /// The workers who have sessions.
-    connected: BTreeSet<Address>,
-    /// For each ended run with a slice that only gives errors, when its receipt does without that.
-    unread_until: BTreeMap<Id, Time>,
-    /// How long each run's receipt had waited for damaged data, as it is on record.
-    waited: BTreeMap<Id, Time>,
-    /// The runs whose receipts no longer wait for those tasks.
-    overdue: BTreeSet<Id>,
-    /// By run.
-    slice_waits: BTreeMap<Id, SliceWait>,
-    /// For each cut with a damaged key, the suspects whose trials wait for it.
-    benched: BTreeMap<Digest, BTreeSet<Address>>,
-    spares: Spares,
-    feed: Feed,
-    failed_attempts: u64,
-    /// Each task that is not over, with its run and the worker whom it probably convicts.
-    tasks: BTreeMap<u64, (Id, Option<Address>)>,
-    tasks_so_far: u64,
-    /// Those that began with the latest request that the leader answered as the last resort.
-    last_resort: Range<u64>,
-    /// By the task that replays it.
-    doubts: BTreeMap<u64, Doubt>,
-    /// Those whose slices are lost, by run. Its audit replays them.
-    sliceless_doubts: BTreeMap<Id, Vec<Doubt>>,
-    /// Replays that no run waits for. They run one at a time, and the number is of the one that does.
-    later: (VecDeque<Task>, Option<u64>),
-    /// When each is tried again, and whether it is one of those replays.
-    stalled: VecDeque<(Time, Task, bool)>,
-    events: VecDeque<Event>,
+    receipts: Receipts,
+    filing: Filing,
 }
 
 impl Proving {
@@ -220,68 +171,40 @@ impl Proving {
             fork,
         } = records;
         let ended = journals.iter().filter(|(_, journal)| journal.record.proved.is_some());
-        let (void, ended): (Vec<_>, Vec<_>) =
-            ended.partition(|it| it.1.record.is_of_unanswered_lots());
-        let void = Vec::from_iter(void.into_iter().map(|(&run, _)| run));
-        let ended = ended.into_iter().map(|(&run, _)| Event::OnceDurable(Next(run, Move::Account)));
+        let ended = ended.map(|(&run, _)| Event::OnceDurable(Next(run, Move::Account)));
         strays.append(&mut verdicts.strays);
         let strays = strays.chunks(MAX_WRITES).map(|keys| keys.iter().cloned().map(Write::Delete));
         let key_recalls = KeyRecalls::new(now, feed.count > 0 || !journals.is_empty());
         let mut proving = Self {
-            rules,
-            now,
-            rng: ChaCha12Rng::from_seed(seed),
-            events: strays.map(|deletes| Event::Commit(deletes.collect())).chain(ended).collect(),
-            inherited: journals.keys().copied().collect(),
-            journals,
-            runs: BTreeMap::new(),
-            early: Early::default(),
-            news: Vec::new(),
-            convicts: verdicts.convicts.iter().copied().map(Convict::worker).collect(),
-            filing: BTreeMap::new(),
-            behind_filing: Vec::new(),
-            verdicts,
-            acceptances: VecDeque::new(),
-            audits: Audits::new(unsolved, first_receipts),
-            replays: Replays::default(),
-            feed: Feed::new(history, fork, feed, receipts),
-            spares: Spares::default(),
-            failed_attempts: 0,
-            tasks: BTreeMap::new(),
-            tasks_so_far: 0,
-            last_resort: 0..0,
-            key_waits: BTreeMap::new(),
-            key_recalls,
-            connected: BTreeSet::new(),
-            unread_until: BTreeMap::new(),
-            waited,
-            overdue: BTreeSet::new(),
-            slice_waits: BTreeMap::new(),
-            benched: BTreeMap::new(),
-            doubts: BTreeMap::new(),
-            sliceless_doubts: BTreeMap::new(),
-            later: Default::default(),
-            stalled: VecDeque::new(),
+            runs: Runs::new(journals.keys().copied().collect()),
+            audits: Audits::new(unsolved, first_receipts, waited),
+            receipts: Receipts::new(feed, receipts),
+            filing: Filing::default(),
+            cx: Context {
+                rules,
+                now,
+                rng: ChaCha12Rng::from_seed(seed),
+                history,
+                fork,
+                events: strays
+                    .map(|deletes| Event::Commit(deletes.collect()))
+                    .chain(ended)
+                    .collect(),
+                journals,
+                explained: BTreeSet::new(),
+                convicts: verdicts.convicts.iter().copied().map(Convict::worker).collect(),
+                verdicts,
+                tasks: Default::default(),
+                doubts: Default::default(),
+                key_waits: Default::default(),
+                key_recalls,
+                spares: Default::default(),
+            },
         };
-        void.into_iter().for_each(|run| proving.drop_journal(run, Vec::new()));
-        doubts.into_iter().for_each(|(key, doubt)| proving.take_over_doubt(key, doubt));
+        doubts.into_iter().for_each(|(key, doubt)| proving.cx.take_over_doubt(key, doubt));
         proving.await_holders();
-        proving.start_later();
+        proving.runs.start_later(&mut proving.cx);
         proving
-    }
-
-    /// Sets the time of the calls that follow.
-    pub fn at(&mut self, now: Time) {
-        self.now = now;
-    }
-
-    /// The oldest event that has not been taken.
-    pub fn next_event(&mut self) -> Option<Event> {
-        self.events.pop_front()
-    }
-
-    pub(crate) fn take_news(&mut self) -> Vec<Id> {
-        std::mem::take(&mut self.news)
     }
 
     /// Makes a move whose wait is over.
@@ -291,9 +214,9 @@ impl Proving {
         match next
             .narrow(|Next(_, next)| if let Move::Proceed(it) = next { Ok(it) } else { Err(next) })
         {
-            Ok(next) => self.proceed_if_saved(id, next),
-            Err(Move::TakeUp(spec, manifest)) => self.take_up(*spec, manifest),
-            Err(_) => self.account(id),
+            Ok(next) => self.runs.proceed_if_saved(&mut self.cx, id, next),
+            Err(Move::TakeUp(spec, manifest)) => self.runs.take_up(&mut self.cx, *spec, manifest),
+            Err(_) => self.receipts.account(&mut self.cx, &mut self.audits, id),
         }
     }
 
@@ -304,37 +227,45 @@ impl Proving {
             if let Err(error) = result {
                 tracing::error!(%key, "a key that was handed back cannot be stored: {error}");
             }
-            self.key_kept(key);
+            self.cx.key_kept(key);
             return self.retire(task.number);
         }
         match (result, &task.work) {
             (Ok(Done::Computed(outcome)), _) => return self.computed(task, *outcome),
             (Ok(Done::Filed(convictions)), _) => return self.filed(task, convictions),
             (Ok(Done::Judged(convictions)), _) => self.convict(convictions),
-            (Ok(Done::Loaded(loaded)), _) => self.loaded(loaded.0, loaded.1),
-            (Ok(Done::Put), _) => self.body_saved(id),
-            (Err(_), Work::Put(..)) if self.needs_no_bodies(id) => self.body_saved(id),
-            (Ok(Done::EarlyKept(manifest)), _) => self.record_early(id, manifest),
-            (Err(error), Work::KeepEarly(..)) => return self.cannot_keep_early(task, error),
-            (Ok(Done::Proved(it)), _) => {
-                self.runs.entry(id).and_modify(|live| live.proved = Some(it));
+            (Ok(Done::Loaded(loaded)), _) => self.runs.loaded(&mut self.cx, loaded.0, loaded.1),
+            (Ok(Done::Put), _) => self.runs.body_saved(&mut self.cx, id),
+            (Err(_), Work::Put(..)) if self.runs.needs_no_bodies(&self.cx, id) => {
+                self.runs.body_saved(&mut self.cx, id)
             }
+            (Ok(Done::EarlyKept(manifest)), _) => {
+                self.runs.record_early(&mut self.cx, id, manifest, self.receipts.head().count)
+            }
+            (Err(error), Work::KeepEarly(..)) => return self.cannot_keep_early(task, error),
+            (Ok(Done::Proved(it)), _) => self.runs.proof_stored(id, it),
             (Ok(Done::Audited(audited)), work) => {
                 let Work::Audit(audit) = work else { unreachable!("only an audit gives that") };
-                self.audited(audit, audited);
+                self.audit_done(audit, audited);
             }
-            (Err(error), Work::Audit(it)) if it.sitting.is_some() => self.turn_failed(it, error),
-            (Ok(Done::Drafted(draft)), _) => self.drafted(*draft),
-            (Ok(Done::Signed(receipts)), _) => self.signed(receipts),
+            (Err(error), Work::Audit(it)) if it.sitting.is_some() => {
+                self.audits.turn_failed(&mut self.cx, it, error)
+            }
+            (Ok(Done::Drafted(draft)), _) => {
+                self.receipts.drafted(&mut self.cx, &mut self.audits, *draft)
+            }
+            (Ok(Done::Signed(receipts)), _) => {
+                self.receipts.signed(&mut self.cx, &mut self.audits, receipts)
+            }
             (Err(TaskError::Bug(error)), Work::Account(_) | Work::Sign(_)) => {
                 tracing::error!(run = %id, "its receipt will be tried again: {error}");
                 return self.stall(task, AFTER_A_PANIC);
             }
             (Err(error), Work::MakeSpares(_) | Work::KeepSpare(..))
-                if !(matches!(error, TaskError::Transient(_)) && self.may_need_spares(id)) =>
+                if !(matches!(error, TaskError::Transient(_)) && self.cx.may_need_spares(id)) =>
             {
                 tracing::error!(run = %id, "a chunk in doubt gets no spare copy of its slices: {error}");
-                self.spares_made(id, Vec::new());
+                self.cx.spares_made(id, Vec::new());
             }
             (Err(error), Work::Account(_) | Work::Sign(_))
             | (Err(error @ TaskError::Transient(_)), _) => {
@@ -342,11 +273,11 @@ impl Proving {
                 return self.stall(task, TASK_RETRY_DELAY);
             }
             (Ok(Done::KeyMended), _) => {}
-            (Ok(Done::SparesMade(lost)), _) => self.spares_made(id, lost),
+            (Ok(Done::SparesMade(lost)), _) => self.cx.spares_made(id, lost),
             // The proof will fail with all its answers on record, and blame then lacks the same.
             (Err(error), Work::Compute(it)) if it.computation.is_early() => {
                 tracing::warn!(run = %id, "a chunk cannot be replayed early: {error}");
-                self.with_run(id, accountable::Run::adjourn);
+                self.runs.with_run(&mut self.cx, id, accountable::Run::adjourn);
             }
             (
                 Err(error @ (TaskError::LostKey(key, _) | TaskError::Unreadable(Some(key), _))),
@@ -362,197 +293,136 @@ impl Proving {
             (Err(error), Work::Audit(audit)) => {
                 tracing::error!(run = %id, "its audit will be tried again: {error}");
                 self.audits.end(audit);
-                self.try_again(AFTER_A_PANIC, task, false);
+                self.cx.try_again(AFTER_A_PANIC, task, false);
                 return self.start_what_waits();
             }
             (Err(error @ TaskError::Lost(_)), _) => {
                 self.put_off_trials(&task);
-                self.leave_doubt_to_audit(&task);
-                self.fail_unless_spared(&task, error);
+                self.cx.leave_doubt_to_audit(&task);
+                self.cx.fail_unless_spared(&task, error);
             }
-            (Err(error), _) => self.fail_unless_spared(&task, error),
+            (Err(error), _) => self.cx.fail_unless_spared(&task, error),
         }
-        self.publish_if_saved(id);
+        self.runs.publish_if_saved(&mut self.cx, id);
         self.retire(task.number);
-    }
-
-    fn fail_unless_spared(&mut self, task: &Task, error: TaskError) {
-        let is_spared = match &task.work {
-            Work::Compute(it) => it.computation.is_only_for_evidence(),
-            work => matches!(work, Work::AwaitKey(_) | Work::Judge(_)),
-        };
-        match is_spared {
-            true => {
-                tracing::error!(run = %task.run, "some of its answers cannot be checked: {error}")
-            }
-            false => self.emit(Event::Failed(task.run, error.failure())),
-        }
     }
 
     /// A task that waits to be tried again gives up its place, so that it holds up no other run's.
     fn stall(&mut self, task: Task, delay: Time) {
         match &task.work {
-            work @ (Work::Account(_) | Work::Sign(_)) => self.feed.put_off(work),
+            work @ (Work::Account(_) | Work::Sign(_)) => self.receipts.put_off(work),
             Work::Audit(audit) => self.audits.put_off(audit),
             _ => {}
         }
-        let had_place = self.later.1.take_if(|running| *running == task.number).is_some();
+        let had_place = self.cx.tasks.end_later(task.number);
         // Evidence does not queue again: the next replay may find the same liar, and wait for it.
         let is_later = match task.work {
             Work::File(..) => false,
             Work::Judge(_) => true,
             _ => had_place,
         };
-        self.try_again(delay, task, is_later);
+        self.cx.try_again(delay, task, is_later);
         self.start_what_waits();
-    }
-
-    fn try_again(&mut self, delay: Time, task: Task, is_later: bool) {
-        let at = self.now + delay;
-        self.stalled.insert(self.stalled.partition_point(|it| it.0 <= at), (at, task, is_later));
-    }
-
-    /// These tasks, if they wait to be tried again, need wait no longer.
-    fn wake(&mut self, tasks: &BTreeSet<u64>) {
-        if !tasks.is_empty() {
-            let woken = self.stalled.iter_mut().filter(|(_, it, _)| tasks.contains(&it.number));
-            woken.for_each(|(at, ..)| *at = self.now);
-            self.stalled.make_contiguous().sort_by_key(|(at, ..)| *at);
-        }
     }
 
     /// To be called several times a second.
     pub fn tick(&mut self) {
-        self.store_old_bodies();
-        self.start_audit();
-        self.start_turn();
-        self.review_followers();
-        self.release_suspects();
-        self.review_rolls();
+        self.runs.store_old_bodies(&mut self.cx);
+        self.audits.start_audit(&mut self.cx);
+        self.audits.start_turn(&mut self.cx);
+        self.receipts.review_followers(&mut self.cx, &mut self.audits);
+        self.runs.release_suspects(&self.cx);
+        self.runs.review_rolls(&mut self.cx);
         self.review_spares();
-        self.record_waits();
-        while let Some((_, task, is_later)) = self.stalled.pop_front_if(|it| it.0 <= self.now) {
+        self.audits.record_waits(&mut self.cx);
+        while let Some((task, is_later)) = self.cx.tasks.next_due(self.cx.now) {
             if let Work::Account(_) = task.work {
                 self.retire(task.number);
-                self.account(task.run);
+                self.receipts.account(&mut self.cx, &mut self.audits, task.run);
             } else if let Work::Sign(sign) = &task.work {
                 // They take whatever numbers are next.
                 self.retire(task.number);
-                sign.drafts.iter().for_each(|draft| self.account(draft.run));
+                sign.drafts.iter().for_each(|draft| {
+                    self.receipts.account(&mut self.cx, &mut self.audits, draft.run)
+                });
             } else if let Work::Audit(_) = task.work {
                 if self.audits.resume() {
-                    self.emit(Event::Run(task));
+                    self.cx.emit(Event::Run(task));
                 } else {
-                    self.try_again(TASK_RETRY_DELAY, task, false);
+                    self.cx.try_again(TASK_RETRY_DELAY, task, false);
                 }
-            } else if !self.runs.contains_key(&task.run)
-                && !self.journals.contains_key(&task.run)
-                && !self.doubts.contains_key(&task.number)
+            } else if self.runs.run(task.run).is_none()
+                && !self.cx.journals.contains_key(&task.run)
+                && self.cx.doubts.of_task(task.number).is_none()
                 && !matches!(task.work, Work::KeepEarly(..))
             {
                 self.retire(task.number);
             } else if is_later {
-                self.later.0.push_back(task);
+                self.cx.tasks.push_later(task);
                 self.start_what_waits();
             } else {
-                self.emit(Event::Run(task));
+                self.cx.emit(Event::Run(task));
             }
         }
-    }
-
-    /// Workers who alone answered for a chunk that failed a check, and await their trials.
-    pub(crate) fn suspects(&self) -> impl Iterator<Item = Address> {
-        self.tasks.values().filter_map(|(_, suspect)| *suspect)
-    }
-
-    /// Whether too many terms have ended in a panic while this run was handled.
-    pub(crate) fn has_struck_out(&self, run: Id) -> bool {
-        self.journals.get(&run).is_some_and(|journal| journal.record.poison_jobs > STRIKES_ALLOWED)
-    }
-
-    pub(crate) fn journals(&self) -> BTreeSet<Id> {
-        self.journals.keys().copied().collect()
-    }
-
-    /// Fills in its counts.
-    pub fn count(&self, overview: &mut Overview) {
-        (overview.verdicts, overview.failed_attempts) = (self.verdicts.count, self.failed_attempts);
-        overview.unreadable_records += self.verdicts.lost_pages;
-    }
-
-    fn is_live(&self, run: Id) -> bool {
-        self.journals.get(&run).is_some_and(|journal| journal.record.proved.is_none())
-    }
-
-    /// Whether the workers' part in the run goes on. It may not be acknowledged yet.
-    fn is_asking(&self, run: Id) -> bool {
-        self.runs.get(&run).is_some_and(|live| !live.is_over)
-    }
-
-    fn has_tasks(&self, run: Id) -> bool {
-        self.tasks.values().any(|(of, _)| *of == run)
-    }
-
-    fn emit(&mut self, event: Event) {
-        self.events.push_back(event);
-    }
-
-    fn once_durable(&mut self, run: Id, next: Move) {
-        self.emit(Event::OnceDurable(Next(run, next)));
-    }
-
-    fn task(&mut self, run: Id, work: Work) -> Task {
-        let suspect = match &work {
-            Work::Compute(it) => it.computation.suspect(),
-            Work::Judge(doubt) => doubt.false_lots_signer(),
-            _ => None,
-        };
-        self.tasks_so_far += 1;
-        self.tasks.insert(self.tasks_so_far, (run, suspect));
-        Task { number: self.tasks_so_far, run, work }
-    }
-
-    fn spawn(&mut self, run: Id, work: Work) {
-        let task = self.task(run, work);
-        self.emit(Event::Run(task));
     }
 
     /// In this order, since a replay that has become needless may be all that the others wait for.
     fn start_what_waits(&mut self) {
-        self.start_later();
-        self.start_audit();
-        self.draw_up_receipts();
-    }
-
-    fn start_later(&mut self) {
-        while self.later.1.is_none()
-            && let Some(mut task) = self.later.0.pop_front()
-        {
-            if matches!(&task.work, Work::Compute(it) if it.computation.is_needless(&self.convicts))
-            {
-                self.tasks.remove(&task.number);
-                self.key_waits.remove(&task.number);
-                self.forget_if_over(task.run);
-            } else {
-                if let Work::Judge(doubt) = &mut task.work {
-                    // One bundle for each liar is enough.
-                    doubt.replies.retain(|it| !self.convicts.contains(&it.worker));
-                }
-                self.later.1 = Some(task.number);
-                self.emit(Event::Run(task));
-            }
-        }
+        self.runs.start_later(&mut self.cx);
+        self.audits.start_audit(&mut self.cx);
+        self.receipts.draw_up_receipts(&mut self.cx, &mut self.audits);
     }
 
     fn retire(&mut self, task: u64) {
-        self.tasks.remove(&task).into_iter().for_each(|(run, _)| self.forget_if_over(run));
-        self.key_waits.remove(&task);
-        self.close_doubt(task);
-        self.filing.retain(|_, filer| *filer != task);
-        for (task, outcome) in std::mem::take(&mut self.behind_filing) {
+        self.cx
+            .tasks
+            .close(task)
+            .into_iter()
+            .for_each(|run| self.runs.forget_if_over(&self.cx, run));
+        self.cx.key_waits.remove(task);
+        self.cx.close_doubt(task);
+        for (task, outcome) in self.filing.end(task) {
             self.computed(task, outcome);
         }
-        self.later.1.take_if(|running| *running == task);
+        self.cx.tasks.end_later(task);
         self.start_what_waits();
+    }
+
+    fn audit_done(&mut self, audit: &Audit, mut audited: Audited) {
+        self.audits.charge_for(&self.cx, audit, &audited);
+        self.convict(std::mem::take(&mut audited.convictions));
+        match self.audits.audited(&mut self.cx, audit, audited) {
+            Sequel::Receipt => self.receipts.account(&mut self.cx, &mut self.audits, audit.run),
+            Sequel::Nothing => {
+                self.receipts.drop_journal(&mut self.cx, &mut self.audits, audit.run, Vec::new())
+            }
+            Sequel::MoreAudits => {}
+        }
+    }
+
+    /// A slice of the task only gives errors. The task is tried again, and holds up no other run's.
+    /// A day after its run has ended, it does without the slice.
+    fn cannot_read(&mut self, mut task: Task, what: String) {
+        let (run, is_overdue) = (task.run, self.audits.has_long_been_unread(&self.cx, task.run));
+        tracing::warn!(%run, "a slice cannot be read: {what}");
+        match &mut task.work {
+            Work::Audit(audit) => {
+                audit.is_overdue = is_overdue;
+                self.audits.end(audit);
+                self.cx.try_again(BETWEEN_AUDITS, task, false);
+                self.start_what_waits();
+            }
+            _ if is_overdue => self.finished(task, Err(TaskError::Lost(what))),
+            _ => self.stall(task, TASK_RETRY_DELAY),
+        }
+    }
+
+    fn cannot_keep_early(&mut self, task: Task, error: TaskError) {
+        if self.runs.still_keeps_early(&self.cx, task.run) {
+            tracing::warn!(run = %task.run, "its early steps cannot be recorded yet: {error}");
+            return self.stall(task, SECOND);
+        }
+        tracing::error!(run = %task.run, "its early steps stay unpaid: {error}");
+        self.retire(task.number);
     }
 }

@@ -7,14 +7,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use shardproof_accountable::Request;
+use shardproof_accountable::{Request, Run};
 use shardproof_protocol::{Address, Id, Recall};
-use shardproof_prover::InputKind;
 
+use super::context::Context;
 use super::{
     Event, Proving,
     pieces::Pieces,
-    runs::Live,
     slice_source,
     tasks::{Slices, Task, Work},
 };
@@ -89,41 +88,15 @@ impl Transfer {
     }
 }
 
-impl Proving {
-    /// Each chunk is copied once, so junk can at most double what a run stores.
-    pub(super) fn make_spares(&mut self, run: Id, chunks: impl IntoIterator<Item = u32>) {
-        let Some(Live { places, spares, .. }) = self.runs.get_mut(&run) else { return };
-        let slices = |chunk| Slices { chunk, sources: places.sources(chunk, &[InputKind::Slice]) };
-        let new = Vec::from_iter(chunks.into_iter().filter(|&it| spares.insert(it)).map(slices));
-        if !new.is_empty() {
-            self.store_spares(run, Work::MakeSpares(new));
-        }
-    }
-
-    fn store_spares(&mut self, run: Id, work: Work) {
+impl Context {
+    pub fn store_spares(&mut self, run: Id, work: Work) {
         self.spares.wanted.entry(run).or_default().copying += 1;
         self.spawn(run, work);
     }
 
-    /// The task lacks a slice. If it is a trial, the audit must hold it, and all that blame had left.
-    pub(super) fn put_off_trials(&mut self, task: &Task) {
-        if let (Work::Compute(it), Some(live)) = (&task.work, self.runs.get(&task.run))
-            && it.computation.may_convict()
-        {
-            let own = it.computation.reads().map(|it| it.chunk);
-            self.make_spares(task.run, live.run.suspects().into_iter().chain(own));
-            self.spares.wanted.entry(task.run).or_default().has_lost_any = true;
-        } else if let Work::Judge(doubt) = &task.work
-            && let Ok(request) = Request::from_bytes(&doubt.request)
-        {
-            let sources = doubt.slices.iter().map(|&it| slice_source(doubt.upload, it)).collect();
-            self.recall_slices(task.run, vec![Slices { chunk: request.place.chunk, sources }]);
-        }
-    }
-
     /// An ended run has turned out to lack these. Returns whether its audit must wait for them. That
     /// of an unproved run waits for its tenant anyway, and is repeated if any comes.
-    pub(super) fn recall_slices(&mut self, run: Id, lost: Vec<Slices>) -> bool {
+    pub fn recall_slices(&mut self, run: Id, lost: Vec<Slices>) -> bool {
         let is_proved = self.is_proved(run);
         let Some(wanted) = self.spares.wanted.get_mut(&run) else { return false };
         let must_wait = wanted.lose(lost) && (is_proved || !wanted.holders.is_empty());
@@ -131,69 +104,29 @@ impl Proving {
         must_wait
     }
 
-    /// To be called as a term begins. Workers may still have the slices of runs that have ended.
-    pub(super) fn await_holders(&mut self) {
-        let is_open =
-            |&run: &Id| self.awaits_audit(run) || !self.is_live(run) && self.has_doubts(run);
-        for run in Vec::from_iter(self.journals.keys().copied().filter(is_open)) {
-            self.spares.wanted.entry(run).or_default().returning_until = self.now + RETURNING;
-        }
-    }
-
-    pub(super) fn spares_made(&mut self, run: Id, lost: Vec<Slices>) {
+    pub fn spares_made(&mut self, run: Id, lost: Vec<Slices>) {
         let wanted = self.spares.wanted.get_mut(&run).expect("it waits for its tasks");
         wanted.copying -= 1;
         wanted.has_lost_any |= wanted.lose(lost);
     }
 
     /// Whether a spare of this run is still worth writing again.
-    pub(super) fn may_need_spares(&self, run: Id) -> bool {
+    pub fn may_need_spares(&self, run: Id) -> bool {
         let ended = self.spares.wanted.get(&run).and_then(|it| it.starts_at);
         ended.is_none_or(|at| self.now < at + WRITING)
     }
 
     /// Whether a trial of this run may yet get the slices that it lacks.
-    pub(super) fn awaits_spares(&self, run: Id) -> bool {
+    pub fn awaits_spares(&self, run: Id) -> bool {
         self.spares.wanted.get(&run).is_some_and(|it| it.has_lost_any)
     }
 
     /// To be called as a run ends.
-    pub(super) fn remember_signers(&mut self, run: Id) {
-        if let (Some(wanted), Some(live)) = (self.spares.wanted.get_mut(&run), self.runs.get(&run))
-        {
-            let lines = live.run.journal().lines(false).into_iter();
+    pub fn remember_signers(&mut self, id: Id, run: Option<&Run>) {
+        if let (Some(wanted), Some(run)) = (self.spares.wanted.get_mut(&id), run) {
+            let lines = run.journal().lines(false).into_iter();
             wanted.signers = lines.map(|line| (line.chunk, line.worker)).collect();
         }
-    }
-
-    /// Whether the worker must keep this run's slices for now. [`Event::Release`] then follows.
-    pub(crate) fn withholds_release(&mut self, worker: Address, run: Id) -> bool {
-        let awaits_audit = self.awaits_audit(run) && !self.lacks_a_key(run);
-        if awaits_audit {
-            self.spares.wanted.entry(run).or_default();
-        }
-        let wanted = self.spares.wanted.get_mut(&run).filter(|it| {
-            awaits_audit || it.copying > 0 || it.has_lost_any || self.now < it.returning_until
-        });
-        let hold =
-            |it: &mut Wanted| it.holders.extend((!it.holders.contains(&worker)).then_some(worker));
-        wanted.map(hold).is_some()
-    }
-
-    /// Takes a worker's answer to a recall.
-    pub(crate) fn recalled(&mut self, worker: Address, recall: Recall, piece: Bytes) {
-        self.key_recalled(worker, recall, &piece);
-        let is_awaited = |_: &String, it: &mut Transfer| {
-            it.sender() == worker && it.pieces.next() == Some(recall)
-        };
-        let awaited = self.spares.transfers.extract_if(.., is_awaited).next();
-        let Some((_, mut transfer)) = awaited else { return };
-        match transfer.pieces.add(&piece) {
-            true => self.go_on(transfer),
-            false if piece.is_empty() => self.try_another(transfer),
-            false => self.give_up_on_sender(transfer),
-        }
-        self.review_spares();
     }
 
     fn go_on(&mut self, transfer: Transfer) {
@@ -221,12 +154,8 @@ impl Proving {
         self.spares.wanted.entry(run).or_default().lost.push((slices, asked));
     }
 
-    fn is_proved(&self, run: Id) -> bool {
-        self.journals.get(&run).is_some_and(|it| it.record.is_proved())
-    }
-
     /// It is about to be dismissed, and should keep no witness.
-    pub(super) fn release_convict(&mut self, convict: Address) {
+    pub fn release_convict(&mut self, convict: Address) {
         for run in Vec::from_iter(self.spares.wanted.keys().copied()) {
             self.release_holders(run, |it| it == convict);
         }
@@ -236,25 +165,6 @@ impl Proving {
         let holders = &mut self.spares.wanted.entry(run).or_default().holders;
         let released = holders.extract_if(.., |it| is_released(*it));
         self.events.extend(released.map(|worker| Event::Release(worker, run)));
-    }
-
-    pub(super) fn review_spares(&mut self) {
-        let late = self.spares.transfers.extract_if(.., |_, it| it.due <= self.now);
-        for (_, late) in Vec::from_iter(late) {
-            self.give_up_on_sender(late);
-        }
-        let mut over = Vec::new();
-        for (&run, wanted) in &mut self.spares.wanted {
-            if self.runs.get(&run).is_none_or(|live| live.is_over) {
-                over.push((*wanted.starts_at.get_or_insert(self.now + NAMING), run));
-            }
-        }
-        over.retain(|(starts_at, _)| *starts_at <= self.now);
-        over.sort_unstable();
-        for (_, run) in over {
-            self.start_transfer(run);
-            self.finish_spares(run);
-        }
     }
 
     /// Slices for which nobody is left to ask are given up.
@@ -283,41 +193,121 @@ impl Proving {
             self.go_on(Transfer { tenant, run, slices, asked, pieces, due: 0 });
         }
     }
+}
+
+impl Proving {
+    /// The task lacks a slice. If it is a trial, the audit must hold it, and all that blame had left.
+    pub(super) fn put_off_trials(&mut self, task: &Task) {
+        if let (Work::Compute(it), Some(run)) = (&task.work, self.runs.run(task.run))
+            && it.computation.may_convict()
+        {
+            let own = it.computation.reads().map(|it| it.chunk);
+            self.runs.make_spares(&mut self.cx, task.run, run.suspects().into_iter().chain(own));
+            self.cx.spares.wanted.entry(task.run).or_default().has_lost_any = true;
+        } else if let Work::Judge(doubt) = &task.work
+            && let Ok(request) = Request::from_bytes(&doubt.request)
+        {
+            let sources = doubt.slices.iter().map(|&it| slice_source(doubt.upload, it)).collect();
+            self.cx.recall_slices(task.run, vec![Slices { chunk: request.place.chunk, sources }]);
+        }
+    }
+
+    /// To be called as a term begins. Workers may still have the slices of runs that have ended.
+    pub(super) fn await_holders(&mut self) {
+        let is_open = |&run: &Id| {
+            self.audits.awaits_audit(&self.cx, run)
+                || !self.cx.is_live(run) && self.cx.has_doubts(run)
+        };
+        for run in Vec::from_iter(self.cx.journals.keys().copied().filter(is_open)) {
+            self.cx.spares.wanted.entry(run).or_default().returning_until = self.cx.now + RETURNING;
+        }
+    }
+
+    /// Whether the worker must keep this run's slices for now. [`Event::Release`] then follows.
+    pub(crate) fn withholds_release(&mut self, worker: Address, run: Id) -> bool {
+        let awaits_audit = self.audits.awaits_audit(&self.cx, run) && !self.cx.lacks_a_key(run);
+        if awaits_audit {
+            self.cx.spares.wanted.entry(run).or_default();
+        }
+        let wanted = self.cx.spares.wanted.get_mut(&run).filter(|it| {
+            awaits_audit || it.copying > 0 || it.has_lost_any || self.cx.now < it.returning_until
+        });
+        let hold =
+            |it: &mut Wanted| it.holders.extend((!it.holders.contains(&worker)).then_some(worker));
+        wanted.map(hold).is_some()
+    }
+
+    /// Takes a worker's answer to a recall.
+    pub(crate) fn recalled(&mut self, worker: Address, recall: Recall, piece: Bytes) {
+        self.cx.key_recalled(worker, recall, &piece);
+        let is_awaited = |_: &String, it: &mut Transfer| {
+            it.sender() == worker && it.pieces.next() == Some(recall)
+        };
+        let awaited = self.cx.spares.transfers.extract_if(.., is_awaited).next();
+        let Some((_, mut transfer)) = awaited else { return };
+        match transfer.pieces.add(&piece) {
+            true => self.cx.go_on(transfer),
+            false if piece.is_empty() => self.cx.try_another(transfer),
+            false => self.cx.give_up_on_sender(transfer),
+        }
+        self.review_spares();
+    }
+
+    pub(super) fn review_spares(&mut self) {
+        let late = self.cx.spares.transfers.extract_if(.., |_, it| it.due <= self.cx.now);
+        for (_, late) in Vec::from_iter(late) {
+            self.cx.give_up_on_sender(late);
+        }
+        let mut over = Vec::new();
+        for (&run, wanted) in &mut self.cx.spares.wanted {
+            if !self.runs.is_asking(run) {
+                over.push((*wanted.starts_at.get_or_insert(self.cx.now + NAMING), run));
+            }
+        }
+        over.retain(|(starts_at, _)| *starts_at <= self.cx.now);
+        over.sort_unstable();
+        for (_, run) in over {
+            self.cx.start_transfer(run);
+            self.finish_spares(run);
+        }
+    }
 
     fn finish_spares(&mut self, run: Id) {
         let Wanted { copying, ref lost, has_lost_any, starts_at, returning_until, .. } =
-            self.spares.wanted[&run];
-        let is_coming = self.spares.transfers.values().any(|it| it.run == run);
+            self.cx.spares.wanted[&run];
+        let is_coming = self.cx.spares.transfers.values().any(|it| it.run == run);
         // Its blame's other trials may be about to find their slices lost too.
-        let may_lose_more = has_lost_any && self.runs.contains_key(&run) && !self.lacks_a_key(run);
-        let holders = &self.spares.wanted[&run].holders;
+        let may_lose_more =
+            has_lost_any && self.runs.run(run).is_some() && !self.cx.lacks_a_key(run);
+        let holders = &self.cx.spares.wanted[&run].holders;
         let may_come = |(_, asked): &(_, Vec<_>)| {
-            self.is_proved(run) || holders.iter().any(|it| !asked.contains(it))
+            self.cx.is_proved(run) || holders.iter().any(|it| !asked.contains(it))
         };
         if copying > 0 || lost.iter().any(may_come) || is_coming || may_lose_more {
             return;
         }
-        let is_recent = starts_at.is_some_and(|at| self.now < at + HOLDING);
-        let may_miss_some = is_recent && self.awaits_audit(run) && !self.lacks_a_key(run)
-            || self.now < returning_until && (self.has_doubts(run) || !lost.is_empty());
+        let is_recent = starts_at.is_some_and(|at| self.cx.now < at + HOLDING);
+        let may_miss_some =
+            is_recent && self.audits.awaits_audit(&self.cx, run) && !self.cx.lacks_a_key(run)
+                || self.cx.now < returning_until && (self.cx.has_doubts(run) || !lost.is_empty());
         if !may_miss_some {
-            self.release_holders(run, |_| true);
+            self.cx.release_holders(run, |_| true);
         }
         // A replay that began before its spare was stored may still fail.
-        if self.awaits_work(run) {
+        if self.audits.awaits_work(&self.cx, run) {
             return;
         }
-        let wanted = self.spares.wanted.get_mut(&run).expect("it was just read");
+        let wanted = self.cx.spares.wanted.get_mut(&run).expect("it was just read");
         let has_recalled_any = std::mem::take(&mut wanted.has_recalled_any);
         wanted.has_lost_any = false;
         if has_recalled_any {
-            self.repeat_audit(run);
+            self.audits.repeat_audit(run);
         }
         if !may_miss_some {
-            self.spares.wanted.remove(&run);
+            self.cx.spares.wanted.remove(&run);
         }
         if has_lost_any || has_recalled_any || !may_miss_some {
-            self.retry_sliceless_doubts(run);
+            self.cx.retry_sliceless_doubts(run);
             self.start_what_waits();
         }
     }

@@ -4,8 +4,8 @@
 use std::{ops::Range, sync::Arc};
 
 use shardproof_calculator::{Caged, Error, Input};
-use shardproof_digest::Digest;
 use shardproof_coordinator::records::CalculatorRecord;
+use shardproof_digest::Digest;
 use shardproof_protocol::api::{ApiError, Flaw, SlicedWitness};
 use shardproof_verifier::Fr;
 

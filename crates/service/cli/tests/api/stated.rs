@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use serde_json::{Value, json};
 use shardproof_circuit::generate::Kind;
-use shardproof_digest::Digest;
 use shardproof_client::{Input, Slicing, SubmitOptions};
+use shardproof_digest::Digest;
 use shardproof_lab::cluster::Role;
 use shardproof_lab::operator::await_workers;
 use shardproof_protocol::api::{ErrorCode, FailureCode, JobState, JobStatus};

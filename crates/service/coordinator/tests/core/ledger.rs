@@ -6,7 +6,7 @@ use shardproof_circuit::generate::Kind;
 use shardproof_coordinator::{
     keys::SliceRef,
     ledger::{Event, FinishedUpload, Ledger, Limits, Prior, Terms},
-    records::{Cause, Lookup, BatchContents, SpanPlan, Statement, Stored, key},
+    records::{BatchContents, Cause, Lookup, SpanPlan, Statement, Stored, key},
     time::{MILLISECOND, SECOND},
 };
 use shardproof_digest::Digest;

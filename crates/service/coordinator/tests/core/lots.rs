@@ -2,12 +2,12 @@
 
 use bytes::Bytes;
 use shardproof_accountable::{Testimony, try_bundle};
-use shardproof_digest::Digest;
 use shardproof_coordinator::{
     evidence, keys, payroll,
     records::{Calculated, DoubtRecord, Manifest, RunInputs, RunRecord, Stored, encode, key, put},
     time::SECOND,
 };
+use shardproof_digest::Digest;
 use shardproof_protocol::api::{Credit, Receipt};
 use shardproof_protocol::{FalseLot, Id, Identity, JobName, Lot, Payslip, Reply};
 use shardproof_store::Write;

@@ -203,7 +203,8 @@ impl Service {
         let mut all = Vec::new();
         for (_, found) in self.core.proving(|it| it.receipts(0, usize::MAX)) {
             let Lookup::Here(stored) = found else { panic!("nothing is archived") };
-            let record = stored.salvage::<ReceiptRecord>(&self.resources.blobs).await.unwrap().unwrap();
+            let record =
+                stored.salvage::<ReceiptRecord>(&self.resources.blobs).await.unwrap().unwrap();
             all.push(SignedReceipt::from(record).receipt);
         }
         all

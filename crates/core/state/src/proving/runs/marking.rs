@@ -5,21 +5,22 @@
 
 use shardproof_protocol::Id;
 
-use super::{Next, Proving};
+use crate::proving::Next;
+use crate::proving::context::Context;
 use crate::records::Marking;
 
-impl Proving {
+impl Context {
     /// For the record of a new run.
     pub(super) fn marking(&self) -> Marking {
         match self.rules.mark_lag {
             0 => Marking::InStep,
-            _ => Marking::Trailing(self.history()),
+            _ => Marking::Trailing(self.history),
         }
     }
 
     /// Whether this challenge may leave before a mark holds its cause. A later leader goes by the
     /// run's record, so that must allow it, whatever this leader's rules are.
-    pub(crate) fn may_be_ahead(&self, Next(run, _): &Next) -> bool {
+    pub fn may_be_ahead(&self, Next(run, _): &Next) -> bool {
         self.journals.get(run).is_some_and(|it| it.record.marking != Marking::InStep)
     }
 
@@ -27,7 +28,7 @@ impl Proving {
     pub(super) fn may_lack_barriers(&self, run: Id) -> bool {
         match self.journals[&run].record.marking {
             Marking::InStep => false,
-            Marking::Trailing(history) => history != self.history(),
+            Marking::Trailing(history) => history != self.history,
             Marking::Rebuilt => true,
         }
     }

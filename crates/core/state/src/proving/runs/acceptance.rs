@@ -7,10 +7,11 @@
 use std::sync::Arc;
 
 use shardproof_accountable::{Body, Entry, Head, Record};
-use shardproof_protocol::{Accepted, Address, Id, JobName};
+use shardproof_protocol::{Accepted, Address, JobName};
 use shardproof_prover::{Outline, Plan};
 
-use super::Proving;
+use super::Runs;
+use crate::proving::context::Context;
 use crate::records::RunRecord;
 use crate::time::{SECOND, Time};
 
@@ -64,25 +65,18 @@ impl Acceptance {
     }
 }
 
-impl Proving {
-    /// Nobody may be told of them until a commit that is issued after this call has succeeded.
+impl Runs {
     pub fn take_acceptances(&mut self) -> Vec<Acceptance> {
         self.acceptances.drain(..).map(|(_, acceptance)| acceptance).collect()
     }
 
-    /// Whether there are any to take.
     pub fn has_acceptances(&self) -> bool {
         !self.acceptances.is_empty()
     }
 
-    /// Whether this run may still get a receipt.
-    pub fn owes_receipt(&self, run: Id) -> bool {
-        self.journals.contains_key(&run)
-    }
-
     /// To be called no sooner than the record is committed.
-    pub(super) fn accept(&mut self, acceptance: Option<Acceptance>) {
-        let now = self.now;
+    pub(super) fn accept(&mut self, cx: &Context, acceptance: Option<Acceptance>) {
+        let now = cx.now;
         while self.acceptances.pop_front_if(|(at, _)| *at + KEPT_FOR < now).is_some() {}
         self.acceptances.extend(acceptance.map(|it| (now, it)));
     }

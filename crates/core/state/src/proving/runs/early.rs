@@ -12,23 +12,18 @@ use shardproof_protocol::Id;
 use shardproof_prover::Plan;
 use shardproof_verifier::{Fr, format_public};
 
-use super::{
-    Event, Move, Proving,
-    places::Places,
-    runs::Live,
-    tasks::{Task, Work},
-};
+use super::Runs;
+use super::{Event, Live, Move, Places, Work};
+use crate::proving::context::Context;
 use crate::{
     keys::SliceRef,
     records::{Journal, Manifest, RunRecord, Stored, key, put},
     spec::RunSpec,
-    task_error::TaskError,
     time::{SECOND, Time},
 };
 
 /// A full bucket may have no room for the manifest until this very upload is deleted.
 const PATIENCE: Time = 300 * SECOND;
-const BETWEEN_TRIES: Time = SECOND;
 
 /// Early work that no job's run will carry on, by upload.
 #[derive(Default)]
@@ -44,48 +39,32 @@ struct Answers {
     records: Vec<Record>,
 }
 
-impl Early {
-    /// The uploads whose slices an audit will read, though no record says so yet.
-    pub fn uploads(&self) -> impl Iterator<Item = Id> {
-        self.stopped.keys().chain(self.storing.keys()).copied()
-    }
-
-    /// The runs that are about to be recorded.
-    pub fn specs(&self) -> impl Iterator<Item = &RunSpec> {
-        let stopped = self.stopped.values().map(|it| &it.0);
-        stopped.chain(self.storing.values().map(|it| &it.0)).map(|it| &it.spec)
-    }
-}
-
-impl Proving {
-    /// An upload has been opened.
-    pub fn start_early(&mut self, spec: RunSpec, public: Vec<Fr>) {
-        if !self.rules.starts_early {
+impl Runs {
+    pub fn start_early(&mut self, cx: &Context, spec: RunSpec, public: Vec<Fr>) {
+        if !cx.rules.starts_early {
             return;
         }
-        let plan = Plan::new(&spec.key, spec.witnesses.into(), self.rules.grouping);
+        let plan = Plan::new(&spec.key, spec.witnesses.into(), cx.rules.grouping);
         let slices = vec![None; spec.key.chunks.len() * usize::from(spec.witnesses)];
         let places = Places::new(spec, &plan, slices);
         let assignment = places.assignment(public, plan);
-        self.insert(Run::new(assignment, Default::default(), self.rules.max_attempts), places);
+        self.insert(cx, Run::new(assignment, Default::default(), cx.rules.max_attempts), places);
     }
 
-    /// Once for each slice of an early run.
-    pub fn add_slice(&mut self, id: Id, number: u32, slice: SliceRef) {
-        let Some(Live { run, places, slice_bytes, .. }) = self.runs.get_mut(&id) else { return };
+    pub fn add_slice(&mut self, cx: &mut Context, id: Id, number: u32, slice: SliceRef) {
+        let Some(Live { run, places, slice_bytes, .. }) = self.live.get_mut(&id) else { return };
         places.slices[number as usize] = Some(slice);
         let chunk = places.reader_of(number);
         if let Some(inputs) = places.inputs(chunk) {
             slice_bytes[chunk as usize] = places.slice_bytes(chunk);
             run.add_inputs(chunk, inputs);
-            self.drain(id);
+            self.drain(cx, id);
         }
     }
 
-    /// Asks for no more of this upload, and keeps its answers for `pay_apart`.
-    pub fn stop_early(&mut self, id: Id) {
-        if let Some(Live { run, places, is_over: false, .. }) = self.runs.get(&id)
-            && !self.journals.contains_key(&id)
+    pub fn stop_early(&mut self, cx: &mut Context, id: Id) {
+        if let Some(Live { run, places, is_over: false, .. }) = self.live.get(&id)
+            && !cx.journals.contains_key(&id)
             && let records = run.unfinished()
             && !records.is_empty()
         {
@@ -102,34 +81,45 @@ impl Proving {
             let answers = Answers { spec: places.spec.clone(), records };
             self.early.stopped.insert(id, (answers, manifest));
         }
-        self.release(id);
+        self.release(cx, id);
     }
 
-    /// No job's run will have this upload's id, so its early answers get a receipt of their own.
-    pub(crate) fn pay_apart(&mut self, upload: Id) {
+    pub fn pay_apart(&mut self, cx: &mut Context, upload: Id) {
         let Some((answers, manifest)) = self.early.stopped.remove(&upload) else { return };
-        self.early.storing.insert(upload, (answers, self.now + PATIENCE));
-        self.spawn(upload, Work::KeepEarly(upload, Box::new(manifest)));
+        self.early.storing.insert(upload, (answers, cx.now + PATIENCE));
+        cx.spawn(upload, Work::KeepEarly(upload, Box::new(manifest)));
     }
 
     /// All that the audit of these answers reads is durable.
-    pub(super) fn record_early(&mut self, upload: Id, manifest: Stored) {
+    pub fn record_early(
+        &mut self,
+        cx: &mut Context,
+        upload: Id,
+        manifest: Stored,
+        first_receipt: u64,
+    ) {
         let (Answers { spec, records }, _) =
             self.early.storing.remove(&upload).expect("it waits for its task");
-        let record = RunRecord { proved: Some(false), ..self.new_record(&spec, manifest) };
-        self.emit(Event::Commit(vec![put(key::run(upload), &record)]));
-        self.journals.insert(upload, Journal { record, entries: Vec::new() });
-        self.commit_unfinished(upload, records);
-        self.once_durable(upload, Move::Account);
+        let record =
+            RunRecord { proved: Some(false), ..cx.new_record(&spec, manifest, first_receipt) };
+        cx.emit(Event::Commit(vec![put(key::run(upload), &record)]));
+        cx.journals.insert(upload, Journal { record, entries: Vec::new() });
+        cx.commit_unfinished(upload, records);
+        cx.once_durable(upload, Move::Account);
     }
 
-    pub(super) fn cannot_keep_early(&mut self, task: Task, error: TaskError) {
-        if self.now < self.early.storing[&task.run].1 {
-            tracing::warn!(run = %task.run, "its early steps cannot be recorded yet: {error}");
-            return self.stall(task, BETWEEN_TRIES);
+    /// Returns whether its manifest is worth another try. If not, its answers are forgotten.
+    pub fn still_keeps_early(&mut self, cx: &Context, upload: Id) -> bool {
+        let is_in_time = cx.now < self.early.storing[&upload].1;
+        if !is_in_time {
+            self.early.storing.remove(&upload);
         }
-        tracing::error!(run = %task.run, "its early steps stay unpaid: {error}");
-        self.early.storing.remove(&task.run);
-        self.retire(task.number);
+        is_in_time
+    }
+
+    /// Those whose slices an audit will read, though no record says so yet.
+    pub fn early_specs(&self) -> impl Iterator<Item = &RunSpec> {
+        let stopped = self.early.stopped.values().map(|it| &it.0);
+        stopped.chain(self.early.storing.values().map(|it| &it.0)).map(|it| &it.spec)
     }
 }

@@ -10,7 +10,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use shardproof_digest::Digest;
 use shardproof_protocol::Id;
 
-use super::{Proving, tasks::Clearance};
+use super::Audits;
+use super::Clearance;
+use crate::proving::context::Context;
 use crate::{
     records::{Journal, RunRecord},
     time::Time,
@@ -44,9 +46,15 @@ fn is_alike(own: &RunRecord, other: &RunRecord) -> bool {
             == (other.inputs.cut, other.outline.stacking.witnesses)
 }
 
-impl Proving {
-    pub(super) fn await_witness(&mut self, run: Id, clearance: Clearance, tried: Option<Id>) {
-        let ends = self.now + self.patience_left(run, self.rules.wait_for_witness);
+impl Audits {
+    pub(super) fn await_witness(
+        &mut self,
+        cx: &Context,
+        run: Id,
+        clearance: Clearance,
+        tried: Option<Id>,
+    ) {
+        let ends = cx.now + self.patience_left(run, cx.rules.wait_for_witness);
         let first = SliceWait { ends, clearance, tried: [].into(), is_resumed: false };
         let wait = self.slice_waits.entry(run).or_insert(first);
         wait.tried.extend(tried);
@@ -54,78 +62,74 @@ impl Proving {
     }
 
     /// Workers have handed back slices that the run's audit may have lacked.
-    pub(super) fn repeat_audit(&mut self, run: Id) {
+    pub fn repeat_audit(&mut self, run: Id) {
         let waits = self.slice_waits.get(&run).is_some_and(|wait| !wait.is_resumed);
-        if waits && !self.audits.cleared.contains_key(&run) {
+        if waits && !self.cleared.contains_key(&run) {
             self.slice_waits.remove(&run);
-            self.audits.enqueue(run);
+            self.enqueue(run);
         }
     }
 
     /// Each run, with how much of its time has passed.
-    pub(super) fn waits_for_slices(&self) -> impl Iterator<Item = (Id, Time)> {
-        let waited =
-            |it: &SliceWait| self.rules.wait_for_witness - it.ends.saturating_sub(self.now);
+    pub(super) fn waits_for_slices(&self, cx: &Context) -> impl Iterator<Item = (Id, Time)> {
+        let waited = |it: &SliceWait| cx.rules.wait_for_witness - it.ends.saturating_sub(cx.now);
         self.slice_waits.iter().map(move |(&run, wait)| (run, waited(wait)))
     }
 
     /// A run whose witness this one's audit has yet to try.
-    pub(super) fn stand_in(&self, run: Id) -> Option<Id> {
-        let (wait, own) = (self.slice_waits.get(&run)?, &self.journals[&run].record);
-        let alike = self.journals.iter().filter(|(_, other)| is_alike(own, &other.record));
+    pub(super) fn stand_in(&self, cx: &Context, run: Id) -> Option<Id> {
+        let (wait, own) = (self.slice_waits.get(&run)?, &cx.journals[&run].record);
+        let alike = cx.journals.iter().filter(|(_, other)| is_alike(own, &other.record));
         alike.map(|(&other, _)| other).find(|other| {
             !wait.tried.contains(other)
                 && !self.slice_waits.contains_key(other)
-                && !self.audits.unsolved.contains(other)
+                && !self.unsolved.contains(other)
         })
     }
 
-    /// Repeats the audits that have a stand-in, and lets the receipts go that can expect none.
-    pub fn review_lost_slices(&mut self, is_final: impl Fn(&str, u64) -> bool) {
+    /// Those whose audits wait for a stand-in.
+    pub fn without_slices(&self) -> Vec<Id> {
         let idle = self
             .slice_waits
             .iter()
-            .filter(|(run, wait)| !wait.is_resumed && !self.audits.cleared.contains_key(run));
-        for run in Vec::from_iter(idle.map(|(&run, _)| run)) {
-            let has_stand_in = self.stand_in(run).is_some();
-            let RunRecord { tenant, batch, .. } = &self.journals[&run].record;
-            let wait = self.slice_waits.get_mut(&run).expect("it was just listed");
-            if has_stand_in {
-                wait.is_resumed = true;
-                self.audits.enqueue(run);
-            } else if !self.audits.unsolved.contains(&run)
-                && (is_final(tenant, *batch) || wait.ends <= self.now)
-            {
-                self.audits.cleared.insert(run, wait.clearance.clone());
-                self.account(run);
-            }
-        }
+            .filter(|(run, wait)| !wait.is_resumed && !self.cleared.contains_key(run));
+        idle.map(|(&run, _)| run).collect()
     }
 
-    /// Some of the runs that have ended with no proof.
-    pub(super) fn failures(&self, is_meant: impl Fn(Id) -> bool) -> Failures<'_> {
-        let mut all = Failures::default();
-        for (&run, Journal { record, .. }) in &self.journals {
-            if record.proved == Some(false) && is_meant(run) {
-                all.by_batch.entry((&record.tenant, record.batch)).or_default().push(run);
-                all.by_statement.entry((&record.tenant, record.statement)).or_default().push(run);
-            }
+    /// Repeats the audit of one of those, if it has a stand-in. Returns whether it can expect none, so
+    /// that its receipt may go.
+    pub fn seek_stand_in(
+        &mut self,
+        cx: &Context,
+        run: Id,
+        is_final: impl Fn(&str, u64) -> bool,
+    ) -> bool {
+        let has_stand_in = self.stand_in(cx, run).is_some();
+        let RunRecord { tenant, batch, .. } = &cx.journals[&run].record;
+        let wait = self.slice_waits.get_mut(&run).expect("it was just listed");
+        if has_stand_in {
+            wait.is_resumed = true;
+            self.enqueue(run);
+            return false;
         }
-        all
+        let is_over =
+            !self.unsolved.contains(&run) && (is_final(tenant, *batch) || wait.ends <= cx.now);
+        self.cleared.extend(is_over.then(|| (run, wait.clearance.clone())));
+        is_over
     }
 
     /// Whether this run is proved, and must wait for the audit of one of those. That may need its
     /// witness, and may convict its workers. One that waits for another witness may never end.
-    pub(super) fn follows(&self, run: Id, failures: &Failures) -> bool {
-        let own = &self.journals[&run].record;
+    pub fn follows(&self, cx: &Context, run: Id, failures: &Failures) -> bool {
+        let own = &cx.journals[&run].record;
         let of_batch = failures.by_batch.get(&(&own.tenant[..], own.batch));
         let of_statement = failures.by_statement.get(&(&own.tenant[..], own.statement));
         own.is_proved()
             && of_batch.into_iter().chain(of_statement).flatten().any(|failed| {
-                let other = &self.journals[failed].record;
+                let other = &cx.journals[failed].record;
                 let is_same_batch = other.batch == own.batch;
                 match self.slice_waits.get(failed) {
-                    _ if self.has_long_lacked_a_key(*failed) => false,
+                    _ if cx.has_long_lacked_a_key(*failed) => false,
                     Some(wait) => is_alike(other, own) && !wait.tried.contains(&run),
                     None => is_alike(other, own) || is_same_batch,
                 }
@@ -134,12 +138,29 @@ impl Proving {
 
     /// Whether the run has its receipt, and what is left of its witness can convict nobody.
     pub(super) fn is_done_with_its_witness(&self, run: Id) -> bool {
-        self.audits.unsolved.contains(&run) && self.slice_waits.contains_key(&run)
+        self.unsolved.contains(&run) && self.slice_waits.contains_key(&run)
     }
 
     /// The runs in which a stand-in may yet convict somebody.
-    pub(super) fn trials_without_slices(&self) -> impl Iterator<Item = (Id, &RunRecord)> {
+    pub fn trials_without_slices<'a>(
+        &self,
+        cx: &'a Context,
+    ) -> impl Iterator<Item = (Id, &'a RunRecord)> {
         let open = self.slice_waits.iter().filter(|(_, wait)| !wait.clearance.untried.is_empty());
-        open.map(|(run, _)| (*run, &self.journals[run].record))
+        open.map(|(run, _)| (*run, &cx.journals[run].record))
+    }
+}
+
+impl Context {
+    /// Some of the runs that have ended with no proof.
+    pub fn failures(&self, is_meant: impl Fn(Id) -> bool) -> Failures<'_> {
+        let mut all = Failures::default();
+        for (&run, Journal { record, .. }) in &self.journals {
+            if record.proved == Some(false) && is_meant(run) {
+                all.by_batch.entry((&record.tenant, record.batch)).or_default().push(run);
+                all.by_statement.entry((&record.tenant, record.statement)).or_default().push(run);
+            }
+        }
+        all
     }
 }

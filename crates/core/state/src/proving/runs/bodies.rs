@@ -9,7 +9,9 @@ use std::mem::take;
 use bytes::Bytes;
 use shardproof_protocol::Id;
 
-use super::{Proving, tasks::Work};
+use super::Runs;
+use super::Work;
+use crate::proving::context::Context;
 use crate::records::Marking;
 use crate::time::{SECOND, Time};
 
@@ -49,58 +51,52 @@ impl Bodies {
     }
 }
 
-impl Proving {
+impl Runs {
     /// The run has a new record, whose body is this `blob` unless it lies in the record.
-    pub(super) fn keep_body(&mut self, run: Id, blob: Option<(String, Bytes)>) {
-        let bodies = &mut self.runs.get_mut(&run).expect("it has just spoken").bodies;
-        bodies.first_barrier.get_or_insert(self.now);
+    pub(super) fn keep_body(&mut self, cx: &mut Context, run: Id, blob: Option<(String, Bytes)>) {
+        let bodies = &mut self.live.get_mut(&run).expect("it has just spoken").bodies;
+        bodies.first_barrier.get_or_insert(cx.now);
         bodies.kept.extend(blob);
-        let is_in_step = self.journals[&run].record.marking == Marking::InStep;
-        let is_strict = is_in_step || self.rules.mark_lag == 0;
-        self.take_care(run, if is_strict { Care::Awaited } else { Care::Kept });
+        let is_in_step = cx.journals[&run].record.marking == Marking::InStep;
+        let is_strict = is_in_step || cx.rules.mark_lag == 0;
+        self.take_care(cx, run, if is_strict { Care::Awaited } else { Care::Kept });
     }
 
     /// From now on, the run's bodies get at least this care.
-    pub(super) fn take_care(&mut self, run: Id, care: Care) {
-        let Some(bodies) = self.runs.get_mut(&run).map(|live| &mut live.bodies) else { return };
+    pub(super) fn take_care(&mut self, cx: &mut Context, run: Id, care: Care) {
+        let Some(bodies) = self.live.get_mut(&run).map(|live| &mut live.bodies) else { return };
         bodies.care = bodies.care.max(care);
         if bodies.care > Care::Kept {
             bodies.on_their_way += bodies.kept.len();
             for (key, bytes) in take(&mut bodies.kept) {
-                self.spawn(run, Work::Put(key, bytes));
+                cx.spawn(run, Work::Put(key, bytes));
             }
         }
     }
 
     /// Whether nothing will read this run's bodies. A bucket that refuses them must not keep them in
     /// memory, run after run.
-    pub(super) fn needs_no_bodies(&self, run: Id) -> bool {
-        self.journals.get(&run).is_some_and(|it| it.record.is_proved())
-            && self.runs.get(&run).is_none_or(|live| !live.bodies.are_awaited())
+    pub fn needs_no_bodies(&self, cx: &Context, run: Id) -> bool {
+        cx.journals.get(&run).is_some_and(|it| it.record.is_proved())
+            && self.live.get(&run).is_none_or(|live| !live.bodies.are_awaited())
     }
 
-    pub(super) fn store_old_bodies(&mut self) {
-        let now = self.now;
-        self.store_bodies(|bodies| bodies.first_barrier.is_some_and(|it| it + KEPT_FOR <= now));
+    pub fn store_old_bodies(&mut self, cx: &mut Context) {
+        let now = cx.now;
+        self.store_bodies(cx, |bodies| bodies.first_barrier.is_some_and(|it| it + KEPT_FOR <= now));
     }
 
-    /// This leader is about to make way. Returns the tasks to wait for.
-    pub fn store_all_bodies(&mut self) -> Vec<u64> {
-        let first = self.tasks_so_far + 1;
-        self.store_bodies(|_| true);
-        (first..=self.tasks_so_far).collect()
+    pub fn store_all_bodies(&mut self, cx: &mut Context) -> Vec<u64> {
+        let first = cx.tasks.next_number();
+        self.store_bodies(cx, |_| true);
+        (first..cx.tasks.next_number()).collect()
     }
 
-    /// Whether none of these tasks is left.
-    pub fn are_done(&self, tasks: &[u64]) -> bool {
-        !tasks.iter().any(|task| self.tasks.contains_key(task))
-    }
-
-    fn store_bodies(&mut self, is_due: impl Fn(&Bodies) -> bool) {
+    fn store_bodies(&mut self, cx: &mut Context, is_due: impl Fn(&Bodies) -> bool) {
         let due =
-            self.runs.iter().filter(|(_, it)| it.bodies.care == Care::Kept && is_due(&it.bodies));
+            self.live.iter().filter(|(_, it)| it.bodies.care == Care::Kept && is_due(&it.bodies));
         for run in Vec::from_iter(due.map(|(&run, _)| run)) {
-            self.take_care(run, Care::Stored);
+            self.take_care(cx, run, Care::Stored);
         }
     }
 }

@@ -8,7 +8,9 @@ use std::collections::BTreeSet;
 
 use shardproof_protocol::{Address, Id};
 
-use super::{Event, Proving, runs::Live};
+use super::Runs;
+use super::{Event, Live};
+use crate::proving::context::Context;
 use crate::time::{SECOND, Time};
 
 /// How long those on a roll may take for a barrier. It doubles whenever the roll opens.
@@ -34,10 +36,10 @@ pub struct Allowlist {
     pub rests_until: Option<Time>,
 }
 
-impl Proving {
+impl Runs {
     /// The run's proof has just failed.
-    pub(super) fn close_roll(&mut self, id: Id) {
-        let Live { run, roll, .. } = self.runs.get_mut(&id).expect("it has just spoken");
+    pub(super) fn close_roll(&mut self, cx: &Context, id: Id) {
+        let Live { run, roll, .. } = self.live.get_mut(&id).expect("it has just spoken");
         let attempt = run.journal().attempt();
         if attempt > 1 {
             let roll = roll.get_or_insert_with(|| Allowlist {
@@ -45,20 +47,20 @@ impl Proving {
                 latecomers: BTreeSet::new(),
                 patience: PATIENCE.0,
                 has_opened: false,
-                waits_since: self.now,
+                waits_since: cx.now,
                 rests_until: None,
             });
             let rest = |beyond: u32| SECOND << (beyond / ATTEMPTS_A_DOUBLING).min(MOST_DOUBLINGS);
             if std::mem::take(&mut roll.has_opened) {
                 roll.rests_until =
-                    attempt.checked_sub(ATTEMPTS_WITHOUT_REST).map(|it| self.now + rest(it));
+                    attempt.checked_sub(ATTEMPTS_WITHOUT_REST).map(|it| cx.now + rest(it));
             }
         }
     }
 
-    pub(crate) fn joined(&mut self, worker: Address) {
+    pub fn joined(&mut self, worker: Address) {
         self.connected.insert(worker);
-        for (&id, Live { run, roll, .. }) in &mut self.runs {
+        for (&id, Live { run, roll, .. }) in &mut self.live {
             if let Some(roll) = roll.as_mut().filter(|it| !it.listed.contains(&worker)) {
                 roll.latecomers.insert(worker);
                 run.suspend(worker);
@@ -67,44 +69,44 @@ impl Proving {
         }
     }
 
-    pub(crate) fn left(&mut self, worker: Address) {
+    pub fn left(&mut self, cx: &mut Context, worker: Address) {
         self.connected.remove(&worker);
-        self.key_recalls.left(worker);
+        cx.key_recalls.left(worker);
         let was_late = |(&id, live): (_, &mut Live)| {
             live.roll.as_mut()?.latecomers.remove(&worker).then_some(id)
         };
-        for id in Vec::from_iter(self.runs.iter_mut().filter_map(was_late)) {
-            self.let_in(id, worker);
+        for id in Vec::from_iter(self.live.iter_mut().filter_map(was_late)) {
+            self.let_in(cx, id, worker);
         }
     }
 
-    pub(super) fn review_rolls(&mut self) {
+    pub fn review_rolls(&mut self, cx: &mut Context) {
         let mut admitted = Vec::new();
-        for (&id, Live { run, roll, is_over, .. }) in &mut self.runs {
+        for (&id, Live { run, roll, is_over, .. }) in &mut self.live {
             let Some(roll) = roll.as_mut().filter(|_| !*is_over) else { continue };
-            if self.rules.max_attempts == u32::MAX && run.journal().attempt() > ATTEMPTS_A_RUN {
-                self.events.push_back(Event::Stuck(id));
+            if cx.rules.max_attempts == u32::MAX && run.journal().attempt() > ATTEMPTS_A_RUN {
+                cx.events.push_back(Event::Stuck(id));
             }
-            self.news.extend(roll.rests_until.take_if(|until| *until <= self.now).map(|_| id));
+            self.news.extend(roll.rests_until.take_if(|until| *until <= cx.now).map(|_| id));
             if roll.rests_until.is_some() || run.question().is_none_or(|it| it.wanted.is_empty()) {
-                roll.waits_since = self.now;
+                roll.waits_since = cx.now;
             } else if !roll.latecomers.is_empty()
-                && (roll.waits_since + roll.patience <= self.now
+                && (roll.waits_since + roll.patience <= cx.now
                     || self.connected.is_subset(run.set_aside()))
             {
-                (roll.waits_since, roll.patience) = (self.now, PATIENCE.1.min(2 * roll.patience));
+                (roll.waits_since, roll.patience) = (cx.now, PATIENCE.1.min(2 * roll.patience));
                 admitted.extend(roll.latecomers.iter().map(|&worker| (id, worker)));
                 roll.listed.append(&mut roll.latecomers);
                 roll.has_opened = true;
             }
         }
-        admitted.into_iter().for_each(|(id, worker)| self.let_in(id, worker));
+        admitted.into_iter().for_each(|(id, worker)| self.let_in(cx, id, worker));
     }
 
-    fn let_in(&mut self, id: Id, worker: Address) {
-        let cut = self.runs[&id].places.spec.cut;
-        if self.barred(cut).all(|barred| barred != worker) {
-            self.with_run(id, |run| run.reinstate(worker));
+    fn let_in(&mut self, cx: &mut Context, id: Id, worker: Address) {
+        let cut = self.live[&id].places.spec.cut;
+        if cx.barred(cut).all(|barred| barred != worker) {
+            self.with_run(cx, id, |run| run.reinstate(worker));
         }
     }
 }

@@ -9,8 +9,10 @@ use std::ops::Bound::{Excluded, Unbounded};
 
 use shardproof_protocol::Id;
 
-use super::{
-    AFTER_A_PANIC, Event, Proving,
+use super::Audits;
+use crate::proving::context::Context;
+use crate::proving::{
+    AFTER_A_PANIC, Event,
     tasks::{Audit, Work},
 };
 use crate::{
@@ -67,15 +69,28 @@ impl Replays {
     }
 }
 
-impl Proving {
-    pub(super) fn start_turn(&mut self) {
-        if let Some(mut audit) = self.replays.next_turn(self.now) {
-            audit.liars = self.convicts.clone();
-            audit.journal.record = self.journals[&audit.run].record.clone();
-            self.spawn(audit.run, Work::Audit(audit));
+impl Audits {
+    pub fn start_turn(&mut self, cx: &mut Context) {
+        if let Some(mut audit) = self.replays.next_turn(cx.now) {
+            audit.liars = cx.convicts.clone();
+            audit.journal.record = cx.journals[&audit.run].record.clone();
+            cx.spawn(audit.run, Work::Audit(audit));
         }
     }
 
+    pub fn turn_failed(&mut self, cx: &mut Context, audit: &Audit, error: TaskError) {
+        tracing::warn!(run = %audit.run, "a turn of its audit will be tried again: {error}");
+        let delay = if matches!(error, TaskError::Bug(_)) { AFTER_A_PANIC } else { AFTER_AN_ERROR };
+        let is_unreadable = matches!(error, TaskError::Unreadable(None, _));
+        let is_overdue =
+            audit.is_overdue || is_unreadable && self.has_long_been_unread(cx, audit.run);
+        self.replays.add(cx.now + delay, Audit { is_overdue, ..audit.clone() });
+        self.replays.end_turn(audit.run, false);
+        self.start_turn(cx);
+    }
+}
+
+impl Context {
     /// To be called once the verdicts of these chunks have been committed.
     pub(super) fn record_replayed(&mut self, run: Id, replayed: Replayed) {
         let record = &mut self.journals.get_mut(&run).expect("it waits for its audit").record;
@@ -84,18 +99,8 @@ impl Proving {
         }
     }
 
-    pub(super) fn turn_failed(&mut self, audit: &Audit, error: TaskError) {
-        tracing::warn!(run = %audit.run, "a turn of its audit will be tried again: {error}");
-        let delay = if matches!(error, TaskError::Bug(_)) { AFTER_A_PANIC } else { AFTER_AN_ERROR };
-        let is_unreadable = matches!(error, TaskError::Unreadable(None, _));
-        let is_overdue = audit.is_overdue || is_unreadable && self.has_long_been_unread(audit.run);
-        self.replays.add(self.now + delay, Audit { is_overdue, ..audit.clone() });
-        self.replays.end_turn(audit.run, false);
-        self.start_turn();
-    }
-
     /// Whether the run's receipt waits for such turns, in this term or since an earlier one.
-    pub(super) fn is_replayed_in_turns(&self, run: Id) -> bool {
+    pub fn is_replayed_in_turns(&self, run: Id) -> bool {
         self.journals.get(&run).is_some_and(|it| it.record.replayed.is_some())
     }
 }
