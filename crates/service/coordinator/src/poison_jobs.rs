@@ -16,7 +16,7 @@ pub async fn give_strikes(panic: &Panic, term: &dyn Term) -> anyhow::Result<()> 
     for (key, value) in term.scan(&key::run(run)).await? {
         let mut record: RunRecord = decode(&value)?;
         if record.proved.is_none() {
-            record.poison_jobs = record.poison_jobs.saturating_add(1);
+            record.strikes = record.strikes.saturating_add(1);
             term.commit(vec![put(key, &record)]).await?;
         }
     }
@@ -115,7 +115,7 @@ mod tests {
             },
             proved: (run == over).then_some(true),
             statement: Default::default(),
-            poison_jobs: 0,
+            strikes: 0,
         };
         term.commit([outer, inner, over].map(|run| put(key::run(run), &record(run))).into())
             .await
@@ -132,9 +132,8 @@ mod tests {
         for (panic, expected) in [(contain(traced), [0, 1, 0]), (contain(untraced), [0, 1, 0])] {
             give_strikes(&Result::<(), _>::unwrap_err(panic), &*term).await.unwrap();
             let runs = term.scan(key::RUNS).await.unwrap();
-            let poison_jobs =
-                runs.iter().map(|(_, run)| decode::<RunRecord>(run).unwrap().poison_jobs);
-            assert_eq!(poison_jobs.collect::<Vec<_>>(), expected);
+            let strikes = runs.iter().map(|(_, run)| decode::<RunRecord>(run).unwrap().strikes);
+            assert_eq!(strikes.collect::<Vec<_>>(), expected);
         }
     }
 }

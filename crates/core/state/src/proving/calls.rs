@@ -37,10 +37,7 @@ impl Proving {
 
     /// Whether too many terms have ended in a panic while this run was handled.
     pub(crate) fn has_struck_out(&self, run: Id) -> bool {
-        self.cx
-            .journals
-            .get(&run)
-            .is_some_and(|journal| journal.record.poison_jobs > STRIKES_ALLOWED)
+        self.cx.journals.get(&run).is_some_and(|journal| journal.record.strikes > STRIKES_ALLOWED)
     }
 
     pub(crate) fn journals(&self) -> BTreeSet<Id> {

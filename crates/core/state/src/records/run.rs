@@ -32,7 +32,7 @@ pub struct RunRecord {
     /// Once the run is over: whether it gave a proof.
     pub proved: Option<bool>,
     /// For the terms that ended in a panic while it was live.
-    pub poison_jobs: u8,
+    pub strikes: u8,
     /// The length of the feed of receipts when it began. It is zero in a record from before format 8.
     #[serde(deserialize_with = "none_at_the_end")]
     pub first_receipt: u64,
@@ -105,7 +105,7 @@ impl RunRecord {
             inputs,
             outline,
             proved: None,
-            poison_jobs: 0,
+            strikes: 0,
             first_receipt,
             statement: spec.statement,
             calculated: None,
