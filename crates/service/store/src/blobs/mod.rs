@@ -47,7 +47,7 @@ use folder::Folder;
 pub use given_up::GIVEN_UP;
 use moving::Movable;
 use parts::PartCache;
-pub use parts::{part_key, split_key};
+pub use parts::{Unstored, part_key, split_key};
 use repeating::Change;
 use s3::S3;
 pub(crate) use s3::URL_USES;

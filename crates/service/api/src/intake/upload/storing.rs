@@ -9,6 +9,7 @@ use shardproof_coordinator::keys;
 use shardproof_digest::Digest;
 use shardproof_protocol::api::{ApiError, SliceHeader, SliceName, Volume};
 use shardproof_slicing::{Slice, Stop};
+use shardproof_store::Unstored;
 
 use super::{SliceState, Upload, slot};
 use crate::intake::allowance::shrink;
@@ -121,6 +122,7 @@ impl Upload {
     /// Fills one pack, and stores it. Workers get light slices from memory, so their chunks start at once.
     async fn write(self, mut arrivals: Arrivals) -> Result<(), ApiError> {
         let mut layout = Layout::new(Digest(self.leader.resources.host.seed()));
+        let held = self.blobs.hold_unstored(&keys::pack(self.id, layout.name));
         let (mut arrived, mut slices, mut counted) = (Vec::new(), Vec::new(), 0);
         while arrivals.recv_many(&mut arrived, usize::MAX).await > 0 {
             let mut chunks = BTreeSet::new();
@@ -132,10 +134,10 @@ impl Upload {
             // A chunk starts only with all its slices.
             let whole = Vec::from_iter(chunks.into_iter().filter(|&it| self.has_chunk(it)));
             if self.volume().is_light() && !whole.is_empty() {
-                counted += self.offer(layout.name, layout.place(&whole)).await;
+                counted += self.offer(&held, layout.place(&whole)).await;
             }
         }
-        let written = self.put_whole(layout, counted).await;
+        let written = self.put_whole(&held, layout, counted).await;
         let mut slots = self.slots();
         for (name, _memory) in slices {
             slots.entry(slot(name)).and_modify(|slot| slot.written = None);
@@ -144,9 +146,9 @@ impl Upload {
     }
 
     /// Lets workers have this part of a pack, if its tenant may store it. Returns the bytes that are counted.
-    async fn offer(&self, pack: Digest, Part { offset, bytes, slices }: Part) -> u64 {
+    async fn offer(&self, held: &Unstored, Part { offset, bytes, slices }: Part) -> u64 {
         let length = bytes.len() as u64;
-        self.blobs.hold_part(&keys::pack(self.id, pack), offset, bytes);
+        held.add(offset, bytes);
         let slices = self.numbered(slices);
         if self.leader.offer_slices(&self.tenant, self.id, length, slices).await {
             length
@@ -155,14 +157,19 @@ impl Upload {
         }
     }
 
-    async fn put_whole(&self, layout: Layout, counted: u64) -> Result<(), ApiError> {
+    async fn put_whole(
+        &self,
+        held: &Unstored,
+        layout: Layout,
+        counted: u64,
+    ) -> Result<(), ApiError> {
         let (name, key) = (layout.name, keys::pack(self.id, layout.name));
-        let whole = self.leader.resources.compute(move || (layout.finish(&key), key)).await;
-        let (Part { bytes, slices, .. }, key) = whole.map_err(store_error)?;
+        let whole = self.leader.resources.compute(move || layout.finish(&key)).await;
+        let Part { bytes, slices, .. } = whole.map_err(store_error)?;
         let uncounted = bytes.len() as u64 - counted;
         self.leader.count_pack(&self.tenant, self.id, uncounted, Duration::ZERO).await?;
         if self.volume().is_light() {
-            self.blobs.hold(&key, bytes.clone());
+            held.complete(bytes.clone());
             self.leader.slices_stored(self.id, self.numbered(slices.clone())).await;
         }
         self.put(name, bytes).await?;
