@@ -62,6 +62,8 @@ pub struct Demand<'a> {
     pub is_resumed: bool,
     /// Whether an earlier leader acknowledged it. If not, at most its first step has been computed.
     pub is_inherited: bool,
+    /// Those whose answers an earlier leader recorded.
+    pub signers: &'a [Address],
     /// From 1.
     pub attempt: u32,
     /// Absent between barriers.

@@ -10,7 +10,7 @@
 //! - [`Core::actions`] is called after each batch of calls, and at [`Core::next_wake`].
 
 use std::{
-    collections::{BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     mem::take,
     sync::Arc,
 };
@@ -23,7 +23,7 @@ use shardproof_protocol::{
     Address, Hello, Id, Order, Report,
     api::{ApiError, Overview},
 };
-use shardproof_scheduler::{Scheduler, Standing, Tuning, Vouched};
+use shardproof_scheduler::{Presence, Scheduler, Standing, Tuning, Vouched};
 use shardproof_writes::{MAX_WRITES, Write};
 
 use crate::{
@@ -33,7 +33,7 @@ use crate::{
     ledger::{self, Circuits, Ledger, Limits},
     panics::{Handling, Panic},
     proving::{self, Next, Proving, Rules, Task},
-    records::{ArchiveBatch, BatchContents, Convict, Due, Records, key, put},
+    records::{ArchiveBatch, BatchContents, Convict, Due, ProvenRecord, Records, key, put},
     task_error::TaskError,
     time::{MILLISECOND, Time},
     trail::Trail,
@@ -123,6 +123,10 @@ pub struct Core {
     unreadable_may_name_blobs: bool,
 }
 
+fn put_presence(Presence { worker, since, has_left }: Presence) -> Write {
+    put(key::proven(worker), &ProvenRecord { since, has_left })
+}
+
 impl Core {
     /// Goes on from what earlier leaders recorded.
     pub fn recover(
@@ -133,8 +137,10 @@ impl Core {
         circuits: Circuits,
     ) -> Self {
         let mut rng = ChaCha12Rng::from_seed(seed);
-        let proofs = records.proven.values().copied().fold(records.proving.feed.count, u64::max);
-        let standing = Standing { proven: records.proven, proofs };
+        let proven = BTreeMap::from_iter(records.proven.iter().map(|(&at, it)| (at, it.since)));
+        let left = records.proven.iter().filter(|(_, it)| it.has_left).map(|(&at, _)| at).collect();
+        let proofs = proven.values().copied().fold(records.proving.feed.count, u64::max);
+        let standing = Standing { proven, left, proofs };
         let mut fleet =
             Fleet::new(now, Scheduler::new(now, tuning, rng.random(), standing), sizing);
         records.proving.verdicts.convicts.iter().for_each(|&convict| fleet.ban(convict));
@@ -234,8 +240,7 @@ impl Core {
     /// Bans another cell's convicts. They go on record here, since that cell may be away in a later term.
     pub fn adopt_bans(&mut self, mut convicts: Vec<Convict>) {
         convicts.retain(|&convict| self.fleet.ban_from_elsewhere(convict));
-        let writes = Vec::from_iter(convicts.iter().map(|it| put(key::banned(it.worker()), &())));
-        writes.chunks(MAX_WRITES).for_each(|some| self.commit(some.to_vec()));
+        self.commit_apart(convicts.iter().map(|it| put(key::banned(it.worker()), &())).collect());
         self.adopted_bans.extend(convicts);
         self.route();
     }
@@ -264,6 +269,8 @@ impl Core {
             self.proving(Proving::tick);
             self.archive();
             self.fleet.follow_demand(&self.ledger);
+            let changes = self.fleet.scheduler.note_presence();
+            self.commit_apart(changes.into_iter().map(put_presence).collect());
             let held = self.proving.hold_back(self.ledger.limits().recent_batches);
             self.ledger.hold_back(held);
             if self.now >= self.next_expecting {
@@ -500,9 +507,15 @@ impl Core {
     }
 
     fn record_standing(&mut self, Vouched { added, forgotten }: Vouched) {
-        let added = added.into_iter().map(|(worker, since)| put(key::proven(worker), &since));
-        let writes = added.chain(forgotten.into_iter().map(key::proven).map(Write::Delete));
-        writes.collect::<Vec<_>>().chunks(MAX_WRITES).for_each(|some| self.commit(some.to_vec()));
+        let added =
+            added.into_iter().map(|(worker, since)| Presence { worker, since, has_left: false });
+        let forgotten = forgotten.into_iter().map(key::proven).map(Write::Delete);
+        self.commit_apart(added.map(put_presence).chain(forgotten).collect());
+    }
+
+    /// For writes that need not be committed together.
+    fn commit_apart(&mut self, writes: Vec<Write>) {
+        writes.chunks(MAX_WRITES).for_each(|some| self.commit(some.to_vec()));
     }
 
     /// Queues these writes behind all earlier ones.

@@ -5,6 +5,7 @@ mod deletion;
 mod generation;
 mod job;
 mod life;
+mod proven;
 mod reading;
 mod receipt;
 mod run;
@@ -23,6 +24,7 @@ pub use self::{
     generation::{Beginning, Fork, GenerationRecord, Lineage, Place, StatementRecord},
     job::*,
     life::CircuitLife,
+    proven::ProvenRecord,
     reading::*,
     receipt::ReceiptRecord,
     run::*,

@@ -53,6 +53,7 @@ fn no_record_changes_its_shape_unless_the_format_changes_its_number() {
         Manifest,
         Milestone,
         ProofRecord,
+        ProvenRecord,
         Resent,
         RunRecord,
         SpanningRecord,

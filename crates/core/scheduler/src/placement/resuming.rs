@@ -21,18 +21,23 @@ impl Scheduler {
         self.urgent.extend(worker.parts.keys().filter(is_placed));
     }
 
+    /// Each usable worker with each chunk whose wanted request it has begun.
+    pub(crate) fn begun(&self, id: Id) -> impl Iterator<Item = (Address, u32)> {
+        let run = &self.runs[&id];
+        let members = self.fleet.members.get(&id).filter(|_| run.is_resumed).into_iter().flatten();
+        members.filter_map(|it| Some((*it, self.fleet.usable(it)?))).flat_map(
+            move |(address, worker)| {
+                let is_begun = |chunk: &&u32| {
+                    run.slots.get(chunk).is_some_and(|it| worker.begun.contains(&it.request))
+                };
+                let claims = worker.part(id).into_iter().flat_map(|part| &part.claims);
+                claims.filter(is_begun).map(move |&chunk| (address, chunk))
+            },
+        )
+    }
+
     pub(super) fn resume_begun(&mut self, id: Id) {
-        let (run, mut begun) = (&self.runs[&id], Vec::new());
-        for address in self.fleet.members.get(&id).filter(|_| run.is_resumed).into_iter().flatten()
-        {
-            let Some(worker) = self.fleet.usable(address) else { continue };
-            let is_begun = |chunk: &&u32| {
-                run.slots.get(chunk).is_some_and(|it| worker.begun.contains(&it.request))
-            };
-            let claims = worker.part(id).into_iter().flat_map(|part| &part.claims);
-            begun.extend(claims.filter(is_begun).map(|&chunk| (*address, chunk)));
-        }
-        for (address, chunk) in begun {
+        for (address, chunk) in Vec::from_iter(self.begun(id)) {
             let (run, workers) = (&self.runs[&id], &self.fleet.workers);
             let slot = &run.slots[&chunk];
             let is_resumed =

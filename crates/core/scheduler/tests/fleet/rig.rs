@@ -55,6 +55,7 @@ pub struct Job {
     pub is_repeat: bool,
     pub wanted: BTreeSet<u32>,
     pub signers: Vec<Option<Address>>,
+    pub recorded: Vec<Address>,
     pub set_aside: BTreeSet<Address>,
 }
 
@@ -102,7 +103,11 @@ impl Rig {
         Self::with(
             tuning,
             chunks,
-            Standing { proven: (0..proven).map(|n| (address(n), 0)).collect(), proofs: 10 },
+            Standing {
+                proven: (0..proven).map(|n| (address(n), 0)).collect(),
+                proofs: 10,
+                left: [].into(),
+            },
         )
     }
 
@@ -199,6 +204,7 @@ impl Rig {
             is_repeat: false,
             wanted: (0..self.chunks).collect(),
             signers: vec![None; self.chunks as usize],
+            recorded: Vec::new(),
             set_aside: BTreeSet::new(),
         };
         self.jobs.entry(Self::run_id(batch)).insert_entry(job).into_mut()
@@ -291,6 +297,7 @@ impl Rig {
                 is_acknowledged: job.is_acknowledged,
                 is_resumed: job.is_resumed,
                 is_inherited: job.is_inherited,
+                signers: &job.recorded,
                 attempt: job.attempt,
                 question: Some(Question { barrier: job.barrier, is_repeat: job.is_repeat, wanted }),
                 set_aside: &job.set_aside,

@@ -1,6 +1,6 @@
 //! Strangers, juniors and the proven.
 
-use shardproof_scheduler::{MILLISECOND, SECOND, Standing, Tuning, Vouched};
+use shardproof_scheduler::{MILLISECOND, Presence, SECOND, Standing, Tuning, Vouched};
 
 use crate::rig::{Habit, Rig, address};
 
@@ -54,7 +54,8 @@ fn after_a_failed_proof_juniors_are_passed_over_unless_the_seniors_are_too_few()
         // One is proven, but only just.
         let since = (0..seniors).map(|number| (address(number), 0)).chain([(address(7), 99)]);
         let proven = since.take(if seniors > 1 { 9 } else { 1 }).collect();
-        let mut rig = Rig::with(Tuning::default(), 24, Standing { proven, proofs: 100 });
+        let mut rig =
+            Rig::with(Tuning::default(), 24, Standing { proven, proofs: 100, left: [].into() });
         (0..8).for_each(|number| _ = rig.join(number, Habit::Answers));
         rig.wait(SECOND);
         rig.submit("north", 0).attempt = attempt;
@@ -67,7 +68,7 @@ fn after_a_failed_proof_juniors_are_passed_over_unless_the_seniors_are_too_few()
 fn juniors_who_hold_a_third_of_the_chunks_get_one_rerun() {
     for (attempt, asked) in [(2, 9), (3, 5)] {
         let proven = (0..9).map(|number| (address(number), if number < 5 { 0 } else { 99 }));
-        let standing = Standing { proven: proven.collect(), proofs: 100 };
+        let standing = Standing { proven: proven.collect(), proofs: 100, left: [].into() };
         let mut rig = Rig::with(Tuning::default(), 18, standing);
         (0..9).for_each(|number| _ = rig.join(number, Habit::Answers));
         rig.wait(SECOND);
@@ -109,6 +110,27 @@ fn verified_work_is_forgotten_once_its_worker_has_long_been_gone() {
     assert_eq!(forgotten_by_a_proof_at(RETENTION - SECOND), []);
     assert_eq!(forgotten_by_a_proof_at(RETENTION + SECOND), [never_returns]);
     assert_eq!(forgotten_by_a_proof_at(2 * RETENTION), [leaves]);
+}
+
+#[test]
+fn a_leader_notes_who_has_left_it_and_who_is_back_unless_it_hears_nobody() {
+    let mut rig = Rig::new(Tuning::default(), 1, 4);
+    (0..3).for_each(|number| _ = rig.join(number, Habit::Answers));
+    let noted = |rig: &mut Rig, time| {
+        rig.wait(time);
+        let notes = [(); 3].map(|()| rig.scheduler.note_presence()).into_iter().flatten();
+        Vec::from_iter(notes.map(|Presence { worker, has_left, .. }| (worker, has_left)))
+    };
+    assert_eq!(noted(&mut rig, SECOND), [], "the fourth may yet come");
+    rig.leave(0);
+    assert_eq!(noted(&mut rig, SECOND), [(address(0), true)]);
+    assert_eq!(noted(&mut rig, 9 * SECOND), [(address(3), true)]);
+    rig.join(0, Habit::Answers);
+    assert_eq!(noted(&mut rig, SECOND), [(address(0), false)]);
+    rig.leave(0);
+    assert_eq!(rig.scheduler.note_presence(), []);
+    (1..3).for_each(|number| rig.leave(number));
+    assert_eq!(noted(&mut rig, 20 * SECOND), []);
 }
 
 #[test]

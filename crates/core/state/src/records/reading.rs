@@ -156,7 +156,7 @@ pub struct Records {
     /// Journals, verdicts and receipts.
     pub proving: ProvingRecords,
     /// See [`Standing`](shardproof_scheduler::Standing).
-    pub proven: BTreeMap<Address, u64>,
+    pub proven: BTreeMap<Address, super::ProvenRecord>,
     /// The convicts of other cells.
     pub banned: Vec<Convict>,
     /// How many were set aside. They stay in the store, where they can be mended.

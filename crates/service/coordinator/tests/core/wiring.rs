@@ -8,7 +8,7 @@ use shardproof_coordinator::{
     keys,
     ledger::Prior,
     proving::Work,
-    records::{Lookup, Statement, Stored, key},
+    records::{Lookup, ProvenRecord, Statement, Stored, decode, key},
     storing::load_proof,
     task_error::TaskError,
     time::{MILLISECOND, SECOND},
@@ -41,6 +41,23 @@ async fn a_proof_makes_its_workers_proven_for_later_leaders_and_releases_them() 
     service.core = service.store.elect(0, &service.cut).unwrap();
     service.join(0);
     assert!(service.core.fleet(|fleet| fleet.workers())[0].proven);
+}
+
+#[tokio::test]
+async fn it_is_on_record_that_a_proven_worker_has_left_until_it_joins_a_later_leader() {
+    let mut service = Service::start(4).await;
+    service.run(SECOND, truth).await;
+    let left = |service: &Service| {
+        let record = |it| decode::<ProvenRecord>(&service.store.0[&key::proven(address(it))]);
+        Vec::from_iter((0..4).filter(|&it| record(it).unwrap().has_left))
+    };
+    let session = *service.sessions.iter().find(|(_, worker)| **worker == 1).unwrap().0;
+    service.core.fleet(|fleet| fleet.leave(session));
+    service.run(SECOND, truth).await;
+    assert_eq!(left(&service), [1]);
+    service.elect_on(service.store.clone());
+    service.run(SECOND, truth).await;
+    assert!(left(&service).is_empty());
 }
 
 #[tokio::test]

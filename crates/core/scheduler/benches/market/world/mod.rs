@@ -138,6 +138,7 @@ impl Job {
             is_acknowledged: self.is_acknowledged,
             is_resumed: false,
             is_inherited: false,
+            signers: &[],
             attempt: 1,
             question: Some(question).filter(|it| !it.wanted.is_empty()),
             set_aside: &NOBODY,

@@ -16,7 +16,7 @@ use std::{
     sync::Arc,
 };
 
-use shardproof_accountable::{Computation, Durable, Failure, Head, Next, Output, Run};
+use shardproof_accountable::{Computation, Durable, Failure, Head, Next, Output, Part, Run};
 use shardproof_digest::Digest;
 use shardproof_protocol::{Address, Id, Reply, Request};
 use shardproof_prover::{InputKind, Plan, Refusal};
@@ -75,6 +75,8 @@ struct Live {
     slice_bytes: Vec<u64>,
     /// Whether workers may have answered its open barrier for an earlier leader.
     is_resumed: bool,
+    /// Those whose answers an earlier leader recorded.
+    signers: Vec<Address>,
     bodies: Bodies,
     /// The records that wait for their bodies, and the move that waits for the records.
     held: Option<(Vec<Saved>, Next)>,
@@ -191,7 +193,7 @@ impl Runs {
     }
 
     pub fn demand(&self, id: Id) -> Option<Demand<'_>> {
-        let Live { run, workload, slice_bytes, is_resumed, places, roll, .. } =
+        let Live { run, workload, slice_bytes, is_resumed, signers, places, roll, .. } =
             self.live.get(&id).filter(|live| !live.is_over)?;
         Some(Demand {
             workload,
@@ -199,6 +201,7 @@ impl Runs {
             is_acknowledged: run.is_acknowledged(),
             is_resumed: *is_resumed,
             is_inherited: self.inherited.contains(&id),
+            signers,
             attempt: run.journal().attempt(),
             question: run.question().filter(|_| roll.iter().all(|it| it.rests_until.is_none())),
             set_aside: run.set_aside(),
@@ -260,7 +263,11 @@ impl Runs {
             let signers = &run.journal().signers() | &run.journal().earlier_signers();
             let convicts = &signers & &cx.convicts;
             run.journal().whole_records().for_each(|record| self.keep_signatures(cx, id, &record));
-            self.insert(cx, run, places).is_resumed = true;
+            let answered =
+                run.journal().lines(false).into_iter().filter(|it| it.part != Part::Late);
+            let signers = Vec::from_iter(BTreeSet::from_iter(answered.map(|it| it.worker)));
+            let live = self.insert(cx, run, places);
+            (live.is_resumed, live.signers) = (true, signers);
             self.with_run(cx, id, |run| {
                 run.acknowledge();
                 convicts.into_iter().for_each(|convict| run.evict(convict));
@@ -309,6 +316,7 @@ impl Runs {
             roll: None,
             workload,
             is_resumed: false,
+            signers: Vec::new(),
             bodies: Bodies::default(),
             held: None,
             unaccepted: Vec::new(),
