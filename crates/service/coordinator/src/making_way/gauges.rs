@@ -14,14 +14,21 @@ use crate::{Leader, Node};
 
 /// Between two calls that time the core. It is in step with no usual quota.
 const BETWEEN_CALLS: Duration = Duration::from_millis(37);
+const BETWEEN_PROBES: Duration = Duration::from_millis(200);
 /// A store that takes longer is out of reach.
 const FARTHEST: Duration = Duration::from_secs(2);
 
 impl Node {
     /// The machine as this cell finds it, and the distance to the stores.
     pub(crate) async fn standing(&self) -> Option<(Machine, Duration)> {
-        let (machine, distance) = tokio::join!(self.machine(), self.distance());
-        Some((machine, distance?))
+        let again = async {
+            self.resources.host.is_real().then_some(())?;
+            sleep(BETWEEN_PROBES).await;
+            self.distance().await
+        };
+        let (machine, first, second) = tokio::join!(self.machine(), self.distance(), again);
+        // As for a leader, the lesser of two leaves out a queue that has passed.
+        Some((machine, first.into_iter().chain(second).min()?))
     }
 
     async fn machine(&self) -> Machine {

@@ -1,8 +1,8 @@
 //! How much processor time a cell has on this machine, or would have.
 //!
-//! An idle process is woken quickly even on a full machine, so its own lateness says little. A thread
-//! that naps shows for how long the whole process stands still, as under a quota or on a crowded host.
-//! The kernel's counts show what neighbours take. Only Linux has those.
+//! An idle process is woken quickly even on a full machine, so its own lateness says little. Threads
+//! that nap show for how long the whole process stands still, as under a quota. The kernel's counts
+//! show what neighbours and the host take. Only Linux has those.
 
 use std::fs;
 use std::path::Path;
@@ -19,8 +19,13 @@ const FRESH: Duration = Duration::from_millis(150);
 /// Until then it makes half of the next, since a busy machine varies from one moment to another.
 const RECENT: Duration = Duration::from_secs(1);
 const NAP: Duration = Duration::from_millis(1);
-/// Being woken later than this is standing still, and not waiting for a turn on a core.
+/// One thread may wait for a core that is busy, or that the host has taken. So many seldom do at once.
+const NAPPERS: usize = 4;
+/// If none of them wakes for so long, the process stands still.
 const STALL: Duration = Duration::from_millis(4);
+/// Waking a core costs the host's time too, so a light load has much steal for its size, and hardly
+/// feels it. Steal is therefore a share of at least so many cores, if there are as many.
+const CORES_OF_STEAL: f64 = 8.0;
 const TICKS_A_SECOND: f64 = 100.0;
 /// A cell is served at full speed with so many times the cores that it uses, since its work comes in bursts.
 const HEADROOM: f64 = 2.0;
@@ -33,18 +38,21 @@ pub(crate) struct Machine {
     /// Those that the cell uses, if it is led here.
     pub used: f64,
     /// The share of the time in which the process cannot run at all.
-    pub withheld: f64,
+    pub stalled: f64,
+    /// The share of the cores that the host withholds.
+    pub stolen: f64,
 }
 
 impl Machine {
     /// What is assumed of a leader that is not late, and in the simulator.
-    pub const AMPLE: Self = Self { room: 1e3, used: 0.0, withheld: 0.0 };
+    pub const AMPLE: Self = Self { room: 1e3, used: 0.0, stalled: 0.0, stolen: 0.0 };
 
     /// How quickly, from 0 to 1, it serves a cell that uses so many cores. What the cell does use
     /// here was not withheld, though a quota that it has spent stops the process.
     pub fn speed(&self, load: f64) -> f64 {
         let wanted = (HEADROOM * load).max(1.0);
-        ((1.0 - self.withheld) * (self.room / wanted).min(1.0)).max(self.used / wanted)
+        let withheld = self.stalled.max(self.stolen);
+        ((1.0 - withheld) * (self.room / wanted).min(1.0)).max(self.used / wanted)
     }
 
     /// For a cell that makes this `share` of the process's work.
@@ -56,8 +64,8 @@ impl Machine {
             let before = before.filter(|(_, at)| at.elapsed() < RECENT).map(|(it, _)| it);
             last.get_or_insert_with(|| (Self::watch().after(before), Instant::now())).0
         });
-        let Self { room, used, withheld } = measured.await.unwrap_or(Self::AMPLE);
-        Self { room: (room - used * (1.0 - share)).max(0.0), used: used * share, withheld }
+        let whole @ Self { room, used, .. } = measured.await.unwrap_or(Self::AMPLE);
+        Self { room: (room - used * (1.0 - share)).max(0.0), used: used * share, ..whole }
     }
 
     fn after(self, before: Option<Self>) -> Self {
@@ -65,7 +73,8 @@ impl Machine {
         Self {
             room: self.room.midpoint(before.room),
             used: self.used.midpoint(before.used),
-            withheld: self.withheld.midpoint(before.withheld),
+            stalled: self.stalled.midpoint(before.stalled),
+            stolen: self.stolen.midpoint(before.stolen),
         }
     }
 
@@ -76,25 +85,36 @@ impl Machine {
             time.tv_sec as f64 + time.tv_nsec as f64 / 1e9 + childrens_seconds()
         };
         let (began, ticks, spent) = (Instant::now(), Ticks::read(), own());
-        let (mut woken, mut stalled) = (Instant::now(), Duration::ZERO);
-        let until = woken + WATCH;
-        while woken < until {
-            std::thread::sleep(NAP);
-            let nap = std::mem::replace(&mut woken, Instant::now()).elapsed();
-            stalled += if nap > STALL { nap - NAP } else { Duration::ZERO };
-        }
+        let stalled = stalled_share();
         let (spent, now, took) = (own() - spent, Ticks::read(), began.elapsed().as_secs_f64());
         let (used, cores) = (spent.max(0.0) / took, allowed_cores());
-        let stalled = stalled.div_duration_f64(woken - (until - WATCH));
         let Some((before, now)) = ticks.zip(now) else {
-            return Self { room: cores, used, withheld: stalled };
+            return Self { room: cores, used, stalled, stolen: 0.0 };
         };
-        let stolen = now.stolen - before.stolen;
-        let free = (now.free - before.free + stolen) / TICKS_A_SECOND / took;
-        // The few ticks of an idle machine must not count for much.
-        let stolen = stolen / (stolen + now.busy - before.busy + 10.0);
-        Self { room: (free + used).min(cores), used, withheld: stalled.max(stolen) }
+        let during = now.since(&before);
+        let free = (during.free + during.stolen) / TICKS_A_SECOND / took;
+        Self { room: (free + used).min(cores), used, stalled, stolen: during.stolen_share(took) }
     }
+}
+
+/// Of one watch.
+fn stalled_share() -> f64 {
+    let began = Instant::now();
+    let naps = Mutex::new((began, Duration::ZERO));
+    let nap = || {
+        while began.elapsed() < WATCH {
+            std::thread::sleep(NAP);
+            let (woken, stalled) = &mut *naps.lock().expect("no holder panics");
+            let gap = std::mem::replace(woken, Instant::now()).elapsed();
+            *stalled += if gap > STALL { gap - NAP } else { Duration::ZERO };
+        }
+    };
+    std::thread::scope(|scope| {
+        (1..NAPPERS).for_each(|_| drop(std::thread::Builder::new().spawn_scoped(scope, nap)));
+        nap();
+    });
+    let (woken, stalled) = naps.into_inner().expect("no holder panics");
+    stalled.div_duration_f64(WATCH.max(woken - began))
 }
 
 /// Of the CPUs that this process may run on.
@@ -111,6 +131,21 @@ impl Ticks {
         let status = fs::read_to_string("/proc/self/status").ok()?;
         let allowed = status.lines().find_map(|line| line.strip_prefix("Cpus_allowed_list:"))?;
         Self::of(&fs::read_to_string("/proc/stat").ok()?, allowed.trim())
+    }
+
+    fn since(&self, before: &Self) -> Self {
+        Self {
+            free: self.free - before.free,
+            busy: self.busy - before.busy,
+            stolen: self.stolen - before.stolen,
+        }
+    }
+
+    /// For the ticks of so many `seconds`.
+    fn stolen_share(&self, seconds: f64) -> f64 {
+        let wanted = self.busy + self.stolen;
+        let least = (wanted + self.free).min(CORES_OF_STEAL * TICKS_A_SECOND * seconds);
+        self.stolen / wanted.max(least).max(1.0)
     }
 
     /// `None` if no CPU has counted anything, as in some sandboxes.
@@ -195,4 +230,17 @@ fn only_the_allowed_cpus_count_and_a_neighbour_of_low_priority_leaves_them_free(
                 cpu12 8 0 0 0 40 0 0 0\nctxt 5";
     assert_eq!(Ticks::of(stat, "1,10-12"), Some(Ticks { free: 70.0, busy: 20.0, stolen: 7.0 }));
     assert_eq!(Ticks::of("cpu0 0 0 0 0 0 0 0 0", "0"), None);
+}
+
+/// The cores that were busy and withheld on real machines. See journal/making-way.md.
+#[test]
+fn a_little_steal_beside_a_light_load_is_no_handicap_and_half_of_the_cores_is() {
+    let speed = |cores: f64, busy: f64, stolen: f64| {
+        let [free, busy, stolen] =
+            [cores - busy - stolen, busy, stolen].map(|it| it * TICKS_A_SECOND);
+        let stolen = Ticks { free, busy, stolen }.stolen_share(1.0);
+        Machine { room: cores, stolen, ..Machine::AMPLE }.speed(1.0)
+    };
+    assert!(speed(8.0, 1.0, 0.5) > 0.9 && speed(8.0, 1.2, 1.1) > 0.85);
+    assert_eq!([speed(8.0, 3.5, 4.0), speed(32.0, 4.0, 4.0), speed(2.0, 1.0, 1.0)], [0.5; 3]);
 }

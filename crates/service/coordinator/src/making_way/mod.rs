@@ -24,7 +24,7 @@ use tokio::time::{Instant, sleep};
 
 pub(crate) use self::machine::Machine;
 pub(crate) use self::rule::may_spread;
-use self::rule::{PATIENCE, Plight, Standby};
+use self::rule::{LATE, PATIENCE, Plight, Standby};
 pub use self::vitals::Vitals;
 use crate::Node;
 use crate::records::{decode, encode};
@@ -33,6 +33,8 @@ use crate::records::{decode, encode};
 const PLEA: &str = "plight";
 const OFFER: &str = "relief";
 const PERIOD: Duration = Duration::from_millis(500);
+/// The inputs of the rule are logged so often, and whenever its outcome changes.
+const LOG_PERIOD: Duration = Duration::from_secs(5);
 /// An offer stands for so many further pleas.
 const OFFER_LIFE: u64 = 4;
 /// Each move of the store's leadership may hold up a commit for a quarter of a second.
@@ -72,7 +74,19 @@ pub(crate) async fn take_part(node: &Node, advertise: &str) -> Infallible {
         let is_unreached = watch::Sender::new(false);
         let make_way = async {
             let plights = gauges::plights(node, &leader, &is_unreached);
-            let plights = plights.inspect(|it| vitals.lacks_cpu.store(it.lacks_cpu(), Relaxed));
+            let mut log = Log::default();
+            let plights = plights.inspect(|plight| {
+                vitals.lacks_cpu.store(plight.lacks_cpu(), Relaxed);
+                let pleads = plight.is_serious();
+                if (pleads || plight.wait >= LATE) && log.is_due(pleads) {
+                    tracing::info!(
+                        cell = node.cell(),
+                        pleads,
+                        ?plight,
+                        "this leader is late or unfit"
+                    );
+                }
+            });
             if let Some((plight, heir)) = plead(term, &**metadata, plights).await {
                 tracing::warn!(heir, ?plight, "a standby has offered to take over");
                 vitals.made_way.note();
@@ -145,6 +159,7 @@ async fn answer<F: Future<Output = Option<Standby>>>(
     measure: impl Fn(Plight) -> F,
 ) -> Infallible {
     let (mut known, mut heard, mut streak) = (None, Instant::now(), Streak::default());
+    let mut log = Log::default();
     loop {
         if heard.elapsed() > PATIENCE {
             vitals.hears_pleas.store(false, Relaxed);
@@ -158,11 +173,26 @@ async fn answer<F: Future<Output = Option<Standby>>>(
         heard = Instant::now();
         let own = measure(plea.plight).await;
         let patience = own.and_then(|it| it.relieves(&plea.plight));
-        tracing::debug!(?plea.plight, ?own, ?patience, "the leader pleads");
+        if log.is_due(patience.is_some()) {
+            tracing::info!(?patience, ?own, ?plea.plight, "the leader pleads");
+        }
         if streak.has_lasted(&plea, heard, patience) {
             let offer = Offer { to: plea.number, advertise: advertise.into() };
             drop(metadata.bid(OFFER, encode(&offer)).await);
         }
+    }
+}
+
+/// When the rule's inputs were last logged, and what came of them.
+#[derive(Default)]
+struct Log(Option<(Instant, bool)>);
+
+impl Log {
+    fn is_due(&mut self, outcome: bool) -> bool {
+        self.0.take_if(|(at, before)| *before != outcome || at.elapsed() >= LOG_PERIOD);
+        let is_due = self.0.is_none();
+        self.0.get_or_insert((Instant::now(), outcome));
+        is_due
     }
 }
 

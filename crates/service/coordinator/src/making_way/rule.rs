@@ -22,6 +22,8 @@ const FAR: Duration = Duration::from_millis(80);
 const MARGIN: f64 = 1.5;
 /// or twice that if it has made way itself within this time, in case the measurements mislead.
 const LATELY: Duration = Duration::from_secs(120);
+/// But no machine is three times as quick as one with half of its CPU, so that is borne only so long.
+const LATE_AGAIN_FOR: Duration = Duration::from_secs(15);
 /// Two measurements of one saturated machine's speed may differ by so much.
 const SCATTER: f64 = 0.25;
 
@@ -95,7 +97,8 @@ impl Standby {
             && 2 * own.workers >= leader.workers
             && !own.cannot_write;
 
-        if is_no_worse && for_lateness && self.is_quicker(plight) {
+        let is_quicker = |margin| is_no_worse && for_lateness && self.is_quicker(plight, margin);
+        if is_quicker(if self.since_it_made_way < LATELY { 2.0 * MARGIN } else { MARGIN }) {
             return Some(LATE_FOR);
         }
         if for_tenants && plight.is_unreached {
@@ -106,14 +109,17 @@ impl Standby {
         let is_better = plight.lacks_workers && own.workers > 2 * leader.workers
             || for_tenants && (leader.is_disk_full || is_no_worse && leader.cannot_write)
             || for_bans && is_no_worse && own.unread_cells != leader.unread_cells;
-        is_better.then_some(PATIENCE)
+        is_better.then_some(PATIENCE).or(is_quicker(MARGIN).then_some(LATE_AGAIN_FOR))
     }
 
     /// A leader's own load makes it late too, and would do the same here. So its wait counts only as
     /// far as the machines differ, and its distance only beyond that wait.
-    fn is_quicker(&self, plight @ Plight { condition: leader, wait, .. }: &Plight) -> bool {
+    fn is_quicker(
+        &self,
+        plight @ Plight { condition: leader, wait, .. }: &Plight,
+        margin: f64,
+    ) -> bool {
         let own = &self.condition;
-        let margin = if self.since_it_made_way < LATELY { 2.0 * MARGIN } else { MARGIN };
         let load = leader.machine.used;
         let [ours, theirs] = [own, leader].map(|it| it.machine.speed(load));
         let has_more_cpu = plight.lacks_cpu()
@@ -143,8 +149,8 @@ pub(super) mod tests {
         Duration::from_millis(count)
     }
 
-    pub const fn machine(room: f64, used: f64, withheld: f64) -> Machine {
-        Machine { room, used, withheld }
+    pub const fn machine(room: f64, used: f64, stalled: f64) -> Machine {
+        Machine { room, used, stalled, stolen: 0.0 }
     }
 
     pub const SOUND: Condition = Condition {
@@ -234,9 +240,9 @@ pub(super) mod tests {
     }
 
     #[test]
-    fn one_that_has_just_made_way_needs_twice_the_margin_and_no_more_time() {
+    fn one_that_has_just_made_way_needs_twice_the_margin_or_more_time() {
         let lately = Standby { since_it_made_way: ms(1), ..standby(SOUND) };
-        assert_eq!(lately.relieves(&leader(on(machine(8.0, 1.0, 0.5)), 6)), None);
+        assert_eq!(lately.relieves(&leader(on(machine(8.0, 1.0, 0.5)), 6)), Some(LATE_AGAIN_FOR));
         assert_eq!(lately.relieves(&leader(on(machine(0.1, 0.1, 0.0)), 6)), Some(LATE_FOR));
     }
 
