@@ -93,3 +93,19 @@ async fn tenants_share_a_tape_on_three_cells_and_every_figure_is_there() {
         );
     }
 }
+
+#[test]
+fn an_outage_of_a_store_is_refused_unless_it_has_both_processes() {
+    let dir = Scratch::new();
+    let etcd = dir.path().join("etcd");
+    std::os::unix::fs::symlink("/bin/sh", &etcd).unwrap();
+    let mut etcd = Command::new(etcd).stdin(std::process::Stdio::piped()).spawn().unwrap();
+    let pid = etcd.id().to_string();
+    for garage in ["", "0", &pid] {
+        let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../deploy/bench-outages");
+        let ended = Command::new(script).args(["1", "1", "store", &pid, garage, ""]).output();
+        let said = String::from_utf8(ended.unwrap().stderr).unwrap();
+        assert!(said.contains("is not the process id of Garage"), "{said}");
+    }
+    assert!(etcd.wait().unwrap().success());
+}
