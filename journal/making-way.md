@@ -19,7 +19,7 @@ The first rule, below, acted only under a third of a core. Two leaders with half
 
 A leader with jobs calls its core every 37 ms, and times a read of etcd and of the bucket twice a second. From a mean wait of 3 ms on it also measures its machine:
 
-- **Withheld:** the share of 300 ms that a napping thread overslept by over 4 ms, or the host's steal. That shows a freeze, a quota and a crowded host, even in an idle process.
+- **Withheld:** the share of 300 ms in which four napping threads all overslept by over 4 ms, or the host's steal. That shows a freeze, a quota and a crowded host, even in an idle process.
 - **Room:** the idle cores among those it may use, plus what the cell uses, up to the quota. That shows neighbours and other cells. Processes of low priority count as idle.
 
 A machine's *speed* is (1 − withheld) × room / twice the cell's cores, and at most 1. The standby's is computed for the leader's load, and must be 1.5 times the leader's and 0.25 more. A leader that fills eight cores has a speed of 0.5, and so has an idle standby with eight. Spreading refuses a bidder by the same test.
@@ -35,6 +35,20 @@ At a load average of 50, where the rig's timers were on time, such a leader made
 A leader that shared one core with six busy processes, with two tiny jobs in flight, took 30 s. We did not trace that. A moment with no job ends its plea, which may be the cause.
 
 **The cost.** With a hosted bucket or three regions, a busy leader may be over 80 ms from its stores at all times. It then pleads all the time, and each standby probes the stores twice a second.
+
+## Why it failed on real machines
+
+In [the ninth question](the-target.md#the-ninth-question) a leader with half of its CPU stayed for a minute, and three sound ones made way on readings of 43 to 50% withheld. The rule's inputs were not logged, so these causes come from the code and that run's averages. **They were not confirmed on those machines.** Both sides now log their inputs every 5 s.
+
+| cause | why it fits | change |
+|---|---|---|
+| Steal was divided by the busy time, plus a third of a core. | Those hosts withheld 0.3 to 0.5 cores on average. Beside one busy core, 0.5 reads as 27%, and a spell of 1.1 as 45%. So a sound leader looked starved. And a standby must read at most 25% at four pleas in a row to relieve a leader with half of its CPU. | It is a share of at least eight cores, or of all. In [the eighth question](the-target.md#the-eighth-question), cells kept up with 1.1 of eight withheld, and fell behind with 3.9. |
+| A standby that had made way within two minutes had to be three times as quick. | A leader that uses half a core never has a speed under 0.5, so that was impossible. Each false handover thus took a standby away. | The usual margin is enough after 15 s. |
+| A standby's distance was one probe, and a leader's the lesser of two. | A probe that waited 80 ms at a busy bucket began the count again. | Both take the lesser of two. |
+| One napping thread also overslept when its own core was busy or taken. | We first suspected the leader's own bursts. But beside 32 busy threads on eight cores, one thread read at most 10%. Four threads read at most 1%. | Four threads. |
+
+On the taped load, a leader that was frozen half of the time now read 0.42 to 0.47, and otherwise at most 0.07, at a load average of 90.
+Its standbys shared its cores, and do not count what it would leave them. So on one crowded machine it stays.
 
 ## The first rule
 

@@ -20,7 +20,18 @@ The clients' back-off is at most 0.2 s, and only the calls in flight are sent ag
 **The wait for missing workers grew with the service's age.** We found that by reading, and no short run shows it. A job in its first barrier has no recorded workers, so it waited for all proven ones: 20 s times the share that is missing. A worker that has left stays proven for ten minutes.
 With the target's churn of one worker a second, that is 1.1 s after a minute, 3 s after three, and 7.5 s after ten. A later job waited a second for any one missing worker.
 
-Now the wait also ends once no proven worker has arrived for 40 s over the number that are back, and at least 0.3 s. Up to four workers wait as before, and 1,000 wait 0.3 s.
+Our first cure ended the wait once no proven worker had arrived for 40 s over the number that were back, and at least 0.3 s. [That narrowed P45](reviews/fleet.md#finds): a worker that was half a second late had its steps computed again.
+
+| option | result |
+|---|---|
+| Go back to the old wait. | The pause grows to 7.5 s again. |
+| Take a worker off the proven when it leaves. | A restart would cost it its standing. |
+| The old leader hands on its list of workers. | A killed one hands on nothing. |
+| **Record on a proven worker that it has left, and that it is back.** | Chosen. It costs one small write for each, within 0.2 s. |
+
+The old wait is back, for all who have not left. The old leader has already asked others for what a leaver owed, so no crash repeats that. A leader that hears nobody records nothing, since it may be the one that is cut off.
+
+A worker that dies during the takeover is still awaited for a second, and under the target's churn most takeovers have one. Since [bodies stay in memory](bodies-only-in-doubt.md), nearly every run is asked again from its first barrier, and so waited for the whole fleet. Now a run awaits the signers in its journal. One with no journal goes on once those who are back have begun all its requests.
 
 **A stopping coordinator closed its ports first,** so nothing advanced while it stored its bodies. It now closes them after it has resigned.
 
@@ -28,7 +39,7 @@ Neither gain was timed. In two runs with both, the longest pauses were 2.3 and 2
 
 ## What we did not keep
 
-A job whose workers are all back need not wait the 0.3 s for the rest of the fleet. But a chunk may have moved since the last barrier, to a worker that the journal does not name. Its step would be computed twice, against P45. So a planned handover still costs 0.3 s more than the workers' round trips, and misses the aim of 0.5 s. The old leader could hand its successor the list of connected workers, which would end that wait exactly.
+A job whose workers are all back need not wait the 0.3 s for the rest of the fleet. But a chunk may have moved since the last barrier, to a worker that the journal does not name. Its step would be computed twice, against P45. So a planned handover still costs 0.3 s more than the workers' round trips, and misses the aim of 0.5 s.
 
 ## A wrong guess
 
