@@ -161,6 +161,7 @@ Several cite `scripts/figures`, which was last in adb0a20.
 | [late-leader](late-leader.md) | Why did lateness cost the leader more, and how many jobs does a full leader let in? |
 | [queues-at-workers](queues-at-workers.md) | Why do requests queue while workers idle? |
 | [earlier-hedges](earlier-hedges.md) | How long does a late request wait for its hedge, on a fleet with idle workers? |
+| [one-cell-collapse](one-cell-collapse.md) | Why did one cell fall minutes behind, where three kept up? |
 | [takeover-pause](takeover-pause.md) | Where does the pause after a kill or SIGTERM go? |
 | [regions](regions.md) | What do three regions cost, and where should etcd's leader be? |
 | [cold-fleet](cold-fleet.md) | Why were a new fleet's first jobs late? |
