@@ -4,7 +4,8 @@
 //! at most `2^53 = 8u` in size. Rounding is to nearest, which Rust assumes everywhere.
 
 use std::arch::{asm, x86_64::*};
-use std::{hint::black_box, mem::MaybeUninit};
+use std::hint::black_box;
+use std::mem::{MaybeUninit, transmute};
 
 /// Lanes 0 to 3, and lanes 4 to 7. Two halves give the multiplier independent work.
 pub type Doubles = [__m256d; 2];
@@ -25,6 +26,46 @@ macro_rules! each {
     (limb $i:ident => $value:expr) => { each!($i in [0, 1, 2, 3, 4] => $value) };
 }
 pub(super) use each;
+
+/// Reads memory here, and again for each use. Left alone, the compiler keeps what it has read in one
+/// of its sixteen registers, and then spills it.
+#[inline(always)]
+fn fetch(vector: &__m256d) -> __m256d {
+    // SAFETY: a reference is valid for reading.
+    unsafe { std::ptr::read_volatile(vector) }
+}
+
+/// Doubles that stay in memory until an instruction needs them.
+pub trait Stored {
+    /// What gives them, each time that they are used.
+    fn source(&self) -> impl Fn() -> Doubles;
+}
+
+impl Stored for Doubles {
+    #[inline(always)]
+    fn source(&self) -> impl Fn() -> Doubles {
+        || each!(half h => fetch(&self[h]))
+    }
+}
+
+/// One value in every lane.
+pub struct Constant(__m256d);
+
+impl Constant {
+    pub const fn new(value: f64) -> Self {
+        // SAFETY: both types are four doubles.
+        Self(unsafe { transmute::<[f64; 4], __m256d>([value; 4]) })
+    }
+}
+
+/// It is read once for both halves and all uses, since a core reads only two vectors a cycle.
+impl Stored for Constant {
+    #[inline(always)]
+    fn source(&self) -> impl Fn() -> Doubles {
+        let vector = fetch(&self.0);
+        move || [vector; 2]
+    }
+}
 
 /// Makes the calling function align its stack frame for vectors. The compiler does not do that for
 /// spills alone, and then half of them may straddle two cache lines, and one of them two pages.
@@ -71,6 +112,11 @@ with_features! {
     /// `a·b + c`, rounded once.
     pub fn fused(a: Doubles, b: Doubles, c: Doubles) -> Doubles {
         each!(half h => _mm256_fmadd_pd(a[h], b[h], c[h]))
+    }
+
+    /// `a·b − c`, rounded once.
+    pub fn fused_minus(a: Doubles, b: Doubles, c: Doubles) -> Doubles {
+        each!(half h => _mm256_fmsub_pd(a[h], b[h], c[h]))
     }
 
     /// The integer nearest to `x·scale`, which must be below `2^51` in size.

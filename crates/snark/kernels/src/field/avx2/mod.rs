@@ -6,6 +6,7 @@
 //! detection has succeeded.
 #![allow(unsafe_code)]
 
+mod column;
 mod constants;
 mod doubles;
 mod limbs;
