@@ -1,5 +1,6 @@
 //! The proof is the same bytes however the array is cut and however rounds are grouped.
 
+use shardproof_circuit::R1csLayout;
 use shardproof_circuit::generate::{Generator, Kind};
 use shardproof_digest::Digest;
 use shardproof_prover::fixture::{Fixture, custom};
@@ -75,6 +76,17 @@ fn the_proof_has_not_changed() {
         Digest::of(&proof.to_bytes()).to_string(),
         "b685b208b21fe105226e4985df238261f5c802627012221e6291c7723905d6dd"
     );
+}
+
+#[test]
+fn sixteen_lanes_of_the_usual_chunk_pass_ten_barriers() {
+    for relation in R1csLayout::ALL.map(R1csLayout::relation) {
+        for (layout, log_lanes) in relation.layouts().zip((0..=6).cycle()) {
+            assert!((0..=20).all(|t| Schedule::after_lanes(t, layout, log_lanes).fits(t, layout)));
+        }
+    }
+    let schedule = Schedule::after_lanes(13, R1csLayout::Quintic.relation().alone(), 4);
+    assert_eq!(schedule.barriers(Scheme::Powers, 4), 10);
 }
 
 #[test]
