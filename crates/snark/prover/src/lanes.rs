@@ -7,10 +7,10 @@ use std::collections::BTreeMap;
 
 use ark_ff::{AdditiveGroup, Field};
 use rayon::prelude::*;
-use shardproof_kernels::{Kernel, Packed, Pass, checkpoint};
+use shardproof_kernels::{Kernel, MAX_LANES, MAX_PRODUCTS, Packed, Pass, Product, checkpoint};
 use shardproof_verifier::{Fr, GateChallenges, interpolate};
 
-use crate::fused::splat_all;
+use crate::fused::{splat_all, weighted_sum};
 use crate::monomials::Monomials;
 use crate::multilinear::{GRAIN, eq_at, eq_table};
 use crate::table::Table;
@@ -136,25 +136,60 @@ impl Pass for Sum<'_> {
         let size = side.pow(width as u32);
         let corners = Vec::from_iter((0..1 << width).map(|bits| grid::corner(side, bits)));
         let mut sums = vec![P::zero(); size * scales.len()];
-        let mut factors = vec![P::zero(); size * exponents.len()];
-        for (first, own) in (0..).step_by(P::LANES).zip(class.coefficients.chunks(P::LANES)) {
+        // For each of the monomials that share a reduction, its two parts at each point.
+        let [mut leads, mut rests] = [(); 2].map(|()| vec![P::one(); MAX_PRODUCTS * size]);
+        let (mut factor, mut coefficients) = (vec![P::zero(); size], Vec::new());
+        let (degree, many) = (exponents.iter().sum::<usize>(), MAX_PRODUCTS * P::LANES);
+        for (first, own) in (0..).step_by(many).zip(class.coefficients.chunks(many)) {
             checkpoint();
-            let start = |element: usize| (first + element.min(own.len() - 1)) * exponents.len();
-            let coefficient = P::load(own);
+            coefficients.clear();
+            for own in own.chunks(P::LANES) {
+                coefficients.push(P::load(own));
+            }
             for (lanes, sums) in lanes.chunks(1 << width).zip(sums.chunks_mut(size)) {
-                for (at, factor) in factors.chunks_mut(size).enumerate() {
-                    for (values, &corner) in lanes.iter().zip(&corners) {
-                        factor[corner] =
-                            P::gather(|i| &values[class.positions[start(i) + at] as usize]);
+                let parts = leads.chunks_mut(size).zip(rests.chunks_mut(size));
+                for (term, (coefficient, (lead, rest))) in
+                    coefficients.iter().zip(parts).enumerate()
+                {
+                    let mut has_rest = false;
+                    for (at, &exponent) in exponents.iter().enumerate() {
+                        let mut positions = [0; MAX_LANES];
+                        for (element, position) in positions[..P::LANES].iter_mut().enumerate() {
+                            let number = first + (own.len() - 1).min(term * P::LANES + element);
+                            *position = class.positions[number * exponents.len() + at] as usize;
+                        }
+                        let grid = if has_rest { &mut factor[..] } else { &mut *rest };
+                        for (values, &corner) in lanes.iter().zip(&corners) {
+                            grid[corner] = P::gather(|element| &values[positions[element]]);
+                        }
+                        // The coefficient goes into one linear factor, at the corners alone.
+                        let is_lead = at == 0 && degree > 1;
+                        if is_lead {
+                            for &corner in &corners {
+                                lead[corner] = *coefficient * grid[corner];
+                            }
+                            extend(lead, side, &corners);
+                        }
+                        let exponent = exponent - usize::from(is_lead);
+                        if exponent > 0 {
+                            extend(grid, side, &corners);
+                            raise(grid, exponent);
+                            if std::mem::replace(&mut has_rest, true) {
+                                for (rest, factor) in rest.iter_mut().zip(&factor) {
+                                    rest.scale(factor);
+                                }
+                            }
+                        }
                     }
-                    extend(factor, side, &corners);
                 }
                 for (point, sum) in sums.iter_mut().enumerate() {
-                    let mut product = coefficient;
-                    for (at, &exponent) in exponents.iter().enumerate() {
-                        product = times_power(product, factors[at * size + point], exponent);
+                    let mut terms = [Product { factors: [&*sum; 2], negated: false }; MAX_PRODUCTS];
+                    for (term, coefficient) in coefficients.iter().enumerate() {
+                        let lead =
+                            if degree > 1 { &leads[term * size + point] } else { coefficient };
+                        terms[term].factors = [lead, &rests[term * size + point]];
                     }
-                    *sum += product;
+                    *sum += P::sum_of_products(&terms[..coefficients.len()]);
                 }
             }
         }
@@ -186,16 +221,18 @@ fn extend<P: Packed>(grid: &mut [P], side: usize, corners: &[usize]) {
     }
 }
 
-/// `product·base^exponent`, for an exponent of at least 1.
+/// Each value to a power of at least 1.
 #[inline(always)]
-fn times_power<P: Packed>(mut product: P, mut base: P, exponent: usize) -> P {
-    for bit in 0..exponent.ilog2() {
-        if exponent >> bit & 1 == 1 {
-            product *= base;
+fn raise<P: Packed>(values: &mut [P], exponent: usize) {
+    for value in values.iter_mut().filter(|_| exponent > 1) {
+        let base = *value;
+        for bit in (0..exponent.ilog2()).rev() {
+            *value = value.square();
+            if exponent >> bit & 1 == 1 {
+                value.scale(&base);
+            }
         }
-        base = base.square();
     }
-    product * base
 }
 
 /// `Σ weight·list`, from the position `first` on.
@@ -211,11 +248,14 @@ impl Pass for Combine<'_> {
 
     #[inline(always)]
     fn run<P: Packed>(self) {
-        let weights = splat_all::<P>(self.weights);
+        let (weights, mut values) = (splat_all::<P>(self.weights), [P::zero(); 4]);
         for (at, out) in (self.first..).step_by(P::LANES).zip(self.out.chunks_mut(P::LANES)) {
             let mut sum = P::zero();
-            for (list, &weight) in self.lists.iter().zip(&weights) {
-                sum += weight * P::load(&list[at..]);
+            for (lists, weights) in self.lists.chunks(4).zip(weights.chunks(4)) {
+                for (value, list) in values.iter_mut().zip(lists) {
+                    *value = P::load(&list[at..]);
+                }
+                sum += weighted_sum(weights, |term| &values[term]);
             }
             sum.store(out);
         }
