@@ -3,13 +3,12 @@
 use ark_bn254::G1Projective;
 use ark_ec::CurveGroup;
 use ark_ff::{AdditiveGroup, Field};
-use rayon::prelude::*;
 use shardproof_kernels::Bases;
 use shardproof_verifier::opening::{balances, mix_values, powers::Key};
 use shardproof_verifier::{Fr, G1Affine};
 
 use super::Layout;
-use super::polynomial::{add_multiple, divide_by_root};
+use super::polynomial::{add_multiple, divide_all};
 use crate::commitment::claims::{Weighted, commitment, sum};
 use crate::commitment::{Claim, CombiningKey, Share, Stage};
 use crate::multilinear::{bind, eq_table};
@@ -36,8 +35,7 @@ pub fn divide(layout: Layout, mut column: Vec<Fr>, xi: Fr, blocks: &Bases) -> Sh
             block[layout.offset()..][..rows.len()].copy_from_slice(rows);
         }
     }
-    let mut scalars: Vec<_> =
-        column.par_chunks_mut(1 << layout.stride).map(|block| divide_by_root(block, xi)).collect();
+    let mut scalars = divide_all(&mut column, 1 << layout.stride, xi);
     scalars.resize(blocks.len() >> layout.stride, Fr::ZERO);
     Share { points: vec![blocks.msm(&column).into_affine()], scalars }
 }
