@@ -8,9 +8,9 @@ use std::collections::BTreeSet;
 use shardproof_verifier::Fr;
 
 use crate::chunk::values_of;
-use crate::derivation::across::Across;
+use crate::derivation::across::{Across, Derived};
 use crate::packing::Slice;
-use crate::{Shard, gates, limits};
+use crate::{Shard, limits};
 
 /// With fewer witnesses, most of a vector would be empty.
 const LEAST_ACROSS: usize = 3;
@@ -59,18 +59,18 @@ impl Examiner {
             let decode =
                 |(_, own): &(_, &[_])| Slice::from_bytes(AsRef::as_ref(&own[chunk]), given, steps);
             let slices: Vec<_> = witnesses.iter().map(decode).collect::<Option<_>>()?;
-            let mut check = |at: usize, values: Vec<Fr>| {
-                gates::failures(shard, &values).next().is_none().then_some(())?;
-                self.is_wired(shard, &values, witnesses[at].0, &mut seen[at]).then_some(())
+            let mut check = |at: usize, derived: Derived| {
+                derived.failure(shard).is_none().then_some(())?;
+                self.is_wired(shard, &derived.values, witnesses[at].0, &mut seen[at]).then_some(())
             };
             let gains = slices.len() >= LEAST_ACROSS && shard.variables.len() <= MAX_ACROSS;
             match gains.then(|| Across::new(shard)).flatten() {
                 Some(across) => {
-                    (0..).zip(across.values(&slices)?).try_for_each(|(at, it)| check(at, it))
+                    (0..).zip(across.derive(&slices)?).try_for_each(|(at, it)| check(at, it))
                 }
-                None => {
-                    (0..).zip(&slices).try_for_each(|(at, it)| check(at, values_of(shard, it)?.0))
-                }
+                None => (0..).zip(&slices).try_for_each(|(at, it)| {
+                    check(at, Derived::unchecked(values_of(shard, it)?.0))
+                }),
             }?;
         }
         Some(())

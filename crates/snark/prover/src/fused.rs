@@ -208,6 +208,10 @@ impl<'a, P: Packed> VectorMachine<'a, P> {
         }
     }
 
+    pub fn outputs(&self) -> usize {
+        self.program.outputs()
+    }
+
     /// One result of the last run, which had these inputs.
     #[inline(always)]
     pub fn output(&self, index: usize, inputs: &[P]) -> P {

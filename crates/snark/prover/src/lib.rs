@@ -45,6 +45,7 @@ mod price;
 mod program;
 mod query;
 mod reads;
+mod row_programs;
 mod rows;
 mod schedule;
 mod scratch;

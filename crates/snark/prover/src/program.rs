@@ -1,6 +1,8 @@
 //! Straight-line programs of sums and products, which run on scalars or on vectors of them.
 //! A relation is compiled to these for each query, so its challenges are constants.
 
+use std::collections::BTreeSet;
+
 use shardproof_relation::Ring;
 use shardproof_verifier::Fr;
 
@@ -59,6 +61,16 @@ impl Program {
     /// Its outputs are its inputs.
     pub fn copy(inputs: usize) -> Self {
         Self { outputs: (0..inputs as u32).map(Slot::Input).collect(), ..Self::default() }
+    }
+
+    /// Those that it reads, in order.
+    pub fn inputs(&self) -> Vec<usize> {
+        let slots = self.instructions.iter().flat_map(|it| &it.operands).chain(&self.outputs);
+        let input = |slot: &Slot| match *slot {
+            Slot::Input(index) => Some(index as usize),
+            Slot::Register(_) => None,
+        };
+        BTreeSet::from_iter(slots.filter_map(input)).into_iter().collect()
     }
 }
 

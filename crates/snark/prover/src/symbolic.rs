@@ -48,19 +48,19 @@ impl Graph {
 
     /// Inputs for a row's fixed columns and cells, and the relation's polynomials in them.
     pub fn row(&self, relation: &Relation) -> (Vec<Symbol<'_>>, Values<Symbol<'_>>) {
-        self.row_using(relation, |_| true)
+        self.row_knowing(relation, |_| None)
     }
 
-    /// The same, with zero for each fixed column that is not `used`.
-    pub fn row_using(
+    /// The same, with a constant for each fixed column whose value is `known`.
+    pub fn row_knowing(
         &self,
         relation: &Relation,
-        used: impl Fn(usize) -> bool,
+        known: impl Fn(usize) -> Option<Fr>,
     ) -> (Vec<Symbol<'_>>, Values<Symbol<'_>>) {
         let columns = relation.columns();
         let row = self.inputs(columns.fixed + columns.cells());
         let (fixed, cells) = row.split_at(columns.fixed);
-        let fixed = |i: usize| if used(i) { fixed[i] } else { self.constant(Fr::ZERO) };
+        let fixed = |i: usize| known(i).map_or(fixed[i], |value| self.constant(value));
         let values = relation.polynomials().evaluate(|c| self.constant(c), fixed, |j| cells[j]);
         (row, values)
     }
@@ -175,19 +175,34 @@ impl Symbol<'_> {
         self.graph.0.borrow_mut().terms[self.id] = Term::Same(value.id);
     }
 
-    fn as_constant(self) -> Option<Fr> {
+    pub fn as_constant(self) -> Option<Fr> {
         let Term::Constant(value) = self.graph.0.borrow().terms[self.id] else { return None };
         Some(value)
     }
 
+    /// The `x` of `0 − x`.
+    fn as_negated(self) -> Option<Self> {
+        let terms = &self.graph.0.borrow().terms;
+        let Term::Apply(Operator::Sub, [zero, id]) = terms[self.id] else { return None };
+        (terms[zero] == Term::Constant(Fr::ZERO)).then_some(Self { id, ..self })
+    }
+
+    fn negated(self) -> Self {
+        self.graph.constant(Fr::ZERO) - self
+    }
+
     fn apply(self, operator: Operator, other: Self) -> Self {
-        let (zero, one) = (Some(Fr::ZERO), Some(Fr::ONE));
+        let [zero, one, minus_one] = [Fr::ZERO, Fr::ONE, -Fr::ONE].map(Some);
         match (operator, self.as_constant(), other.as_constant()) {
             (_, Some(a), Some(b)) => self.graph.constant(operator.apply(a, b)),
             (Operator::Add | Operator::Sub, _, b) if b == zero => self,
             (Operator::Add, a, _) if a == zero => other,
             (Operator::Mul, a, b) if a == zero || b == one => self,
             (Operator::Mul, a, b) if b == zero || a == one => other,
+            (Operator::Mul, a, _) if a == minus_one => other.negated(),
+            (Operator::Mul, _, b) if b == minus_one => self.negated(),
+            (Operator::Add, ..) if let Some(other) = other.as_negated() => self - other,
+            (Operator::Sub, ..) if let Some(other) = other.as_negated() => self + other,
             _ => {
                 let degree = match operator {
                     Operator::Mul => self.degree().saturating_add(other.degree()),

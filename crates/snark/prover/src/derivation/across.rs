@@ -1,10 +1,7 @@
 //! Running steps for several witnesses at once, one in each element of a vector.
 //!
-//! Steps that depend on each other cannot share a vector, but the witnesses of a group can. They are
-//! all on one row, so its program is compiled without the terms whose selectors are zero there.
+//! Steps that depend on each other cannot share a vector, but the witnesses of a group can.
 //! The values are exactly those that [`derive`](super::run::derive) gives each witness.
-
-use std::collections::HashMap;
 
 use ark_ff::AdditiveGroup;
 use shardproof_kernels::{Kernel, MAX_LANES, Packed, Pass, checkpoint, invert_all};
@@ -12,55 +9,82 @@ use shardproof_verifier::Fr;
 
 use super::solver::Solver;
 use super::{Derivation, Method, Step};
-use crate::Shard;
 use crate::packing::Slice;
-use crate::program::{Machine, Program};
+use crate::row_programs::RowPrograms;
+use crate::{Shard, gates};
 
-/// Of all the programs together. A hostile shard may need another for each step.
-const MAX_NODES: usize = 1 << 16;
+/// A program for each of some `steps` of either of the shard's derivations, unless those are too many.
+pub(crate) fn programs<'a>(
+    shard: &'a Shard,
+    derivation: &Derivation,
+    steps: &[Step],
+) -> Option<RowPrograms<'a>> {
+    let solver = Solver::new(&shard.relation);
+    RowPrograms::new(shard, steps.iter().map(|step| (step.row, step.method)), |method, known| {
+        solver.program(&derivation.methods[method as usize], |column| known[column])
+    })
+}
 
 /// A shard's steps, compiled.
 pub(crate) struct Across<'a> {
     shard: &'a Shard,
-    /// Each with the fixed columns that are not zero on its rows.
-    programs: Vec<(Program, Vec<usize>)>,
-    of_step: Vec<usize>,
+    steps: RowPrograms<'a>,
+    /// For each row, the gates that the steps may leave broken.
+    gates: Option<RowPrograms<'a>>,
+}
+
+/// One witness's value at each position.
+pub(crate) struct Derived {
+    pub values: Vec<Fr>,
+    /// Otherwise its gates must still be checked.
+    is_satisfied: bool,
+}
+
+impl Derived {
+    pub fn unchecked(values: Vec<Fr>) -> Self {
+        Self { values, is_satisfied: false }
+    }
+
+    /// The first row on which a gate fails.
+    pub fn failure(&self, shard: &Shard) -> Option<u32> {
+        if self.is_satisfied { None } else { gates::failures(shard, &self.values).next() }
+    }
 }
 
 impl<'a> Across<'a> {
     /// `None` if that would take too many programs.
     pub fn new(shard: &'a Shard) -> Option<Self> {
-        Self::of(shard, &shard.derivation, &shard.derivation.steps)
+        let (derivation, solver) = (&shard.derivation, Solver::new(&shard.relation));
+        let steps = programs(shard, derivation, &derivation.steps)?;
+        let gates = RowPrograms::new(shard, (0..).zip(last_methods(shard)), |method, known| {
+            let method = method.map(|method| &derivation.methods[method as usize]);
+            solver.unsolved(method, |column| known[column])
+        });
+        Some(Self { shard, steps, gates })
     }
 
-    /// The same for some `steps` of either of the shard's derivations. They are only for [`Self::step`].
-    pub fn of(shard: &'a Shard, derivation: &Derivation, steps: &[Step]) -> Option<Self> {
-        let solver = Solver::new(&shard.relation);
-        let size = shard.relation.polynomials().nodes().len()
-            + shard.columns.fixed
-            + shard.columns.cells();
-        let used = |kind| Vec::from_iter(shard.kind(kind).iter().map(|value| *value != Fr::ZERO));
-        let (mut firsts, mut alike) = (HashMap::new(), vec![None; shard.kind_count()]);
-        let (mut numbers, mut programs, mut of_step) = (HashMap::new(), Vec::new(), Vec::new());
-        for &step in steps {
-            let kind = shard.kinds[step.row as usize] as usize;
-            let kind =
-                *alike[kind].get_or_insert_with(|| *firsts.entry(used(kind)).or_insert(kind));
-            of_step.push(*numbers.entry((kind, step.method)).or_insert_with(|| {
-                let used = used(kind);
-                let program = solver.program(derivation.method(step), |column| used[column]);
-                programs.push((program, (0..used.len()).filter(|&column| used[column]).collect()));
-                programs.len() - 1
-            }));
-            (programs.len() * size <= MAX_NODES).then_some(())?;
-        }
-        Some(Self { shard, programs, of_step })
-    }
-
-    /// Each witness's value at each position. `None` unless the steps take exactly its exceptions.
-    pub fn values(&self, slices: &[Slice]) -> Option<Vec<Vec<Fr>>> {
+    /// `None` unless the steps take exactly each witness's exceptions.
+    pub fn derive(&self, slices: &[Slice]) -> Option<Vec<Derived>> {
         Kernel::current().run(Derive { across: self, slices })
     }
+}
+
+/// For each row, the method of a step that leaves its cells as they finally are, and changes only
+/// those that it solves for. A variable may be in several cells, and a hostile shard may write it twice.
+fn last_methods(shard: &Shard) -> Vec<Option<u32>> {
+    let (derivation, mut methods) = (&shard.derivation, vec![None; shard.rows()]);
+    let mut is_written_later = vec![false; shard.variables.len()];
+    for &step in derivation.steps.iter().rev() {
+        let cells = shard.cells(step.row as usize);
+        let is_alone = |position| cells.iter().filter(|&&at| at as usize == position).count() == 1;
+        if cells.iter().all(|&at| !is_written_later[at as usize])
+            && derivation.outputs(shard, step).all(is_alone)
+        {
+            methods[step.row as usize] = Some(step.method);
+        }
+        derivation.outputs(shard, step).for_each(|position| is_written_later[position] = true);
+    }
+    methods
 }
 
 struct Derive<'a> {
@@ -69,18 +93,19 @@ struct Derive<'a> {
 }
 
 impl Pass for Derive<'_> {
-    type Output = Option<Vec<Vec<Fr>>>;
+    type Output = Option<Vec<Derived>>;
 
     #[inline(always)]
     fn run<P: Packed>(self) -> Self::Output {
-        let (mut machines, mut all) = (self.across.machines::<P>(), Vec::new());
+        let (mut all, mut elements) = (Vec::new(), [Fr::ZERO; MAX_LANES]);
         for slices in self.slices.chunks(P::LANES) {
-            let values = self.across.run(&mut machines, slices)?;
-            let (first, mut elements) = (all.len(), [Fr::ZERO; MAX_LANES]);
-            all.resize_with(first + slices.len(), || Vec::with_capacity(values.len()));
-            for value in values {
+            let values = self.across.run::<P>(slices)?;
+            let (first, is_satisfied) = (all.len(), self.across.is_satisfied(&values));
+            let empty = || Derived { values: Vec::with_capacity(values.len()), is_satisfied };
+            all.resize_with(first + slices.len(), empty);
+            for value in &values {
                 value.store(&mut elements);
-                all[first..].iter_mut().zip(elements).for_each(|(list, value)| list.push(value));
+                all[first..].iter_mut().zip(&elements).for_each(|(it, own)| it.values.push(*own));
             }
         }
         Some(all)
@@ -88,35 +113,9 @@ impl Pass for Derive<'_> {
 }
 
 impl Across<'_> {
-    /// One for each program.
-    #[inline(always)]
-    pub fn machines<P: Packed>(&self) -> Vec<Machine<P>> {
-        let mut machines = Vec::new();
-        for (program, _) in &self.programs {
-            machines.push(Machine::new(program, P::splat));
-        }
-        machines
-    }
-
-    /// Runs the `step` that has this `index`. `row` has room for its fixed values, and then its cells.
-    #[inline(always)]
-    pub fn step<'m, P: Packed>(
-        &self,
-        machines: &'m mut [Machine<P>],
-        (index, step): (usize, Step),
-        row: &mut [P],
-    ) -> &'m Machine<P> {
-        let (program, fixed) = (self.of_step[index], self.shard.fixed(step.row as usize));
-        for &column in &self.programs[program].1 {
-            row[column] = P::splat(fixed[column]);
-        }
-        machines[program].run(row);
-        &machines[program]
-    }
-
     /// Spare elements repeat the last witness.
     #[inline(always)]
-    fn run<P: Packed>(&self, machines: &mut [Machine<P>], slices: &[Slice]) -> Option<Vec<P>> {
+    fn run<P: Packed>(&self, slices: &[Slice]) -> Option<Vec<P>> {
         let (shard, derivation) = (self.shard, &self.shard.derivation);
         let slice = |element: usize| &slices[element.min(slices.len() - 1)];
         let mut exceptions = Vec::from_iter((0..P::LANES).map(|at| &slice(at).exceptions[..]));
@@ -127,16 +126,14 @@ impl Across<'_> {
         let mut waiting =
             Divisions { positions: Vec::new(), slopes: Vec::new(), has: vec![false; values.len()] };
         let mut row = vec![P::zero(); shard.columns.fixed + shard.columns.cells()];
+        let mut machines = self.steps.machines();
         for (index, &step) in derivation.steps.iter().enumerate() {
             checkpoint();
-            let cells = shard.cells(step.row as usize);
-            if cells.iter().any(|&at| waiting.has[at as usize]) {
+            if shard.cells(step.row as usize).iter().any(|&at| waiting.has[at as usize]) {
                 waiting.finish(&mut values);
             }
-            for (input, &at) in row[shard.columns.fixed..].iter_mut().zip(cells) {
-                *input = values[at as usize];
-            }
-            let machine = self.step(machines, (index, step), &mut row);
+            self.steps.load_cells((index, step.row), &values, &mut row);
+            let machine = self.steps.run(&mut machines, (index, step.row), &mut row);
             for (index, position) in derivation.outputs(shard, step).enumerate() {
                 values[position] = machine.output(index, &row);
                 if let Method::Division(_) = derivation.method(step) {
@@ -148,6 +145,23 @@ impl Across<'_> {
         }
         waiting.finish(&mut values);
         exceptions.iter().all(|left| left.is_empty()).then_some(values)
+    }
+
+    /// Whether every gate is seen to hold in every element.
+    #[inline(always)]
+    fn is_satisfied<P: Packed>(&self, values: &[P]) -> bool {
+        let (shard, Some(gates)) = (self.shard, &self.gates) else { return false };
+        let mut row = vec![P::zero(); shard.columns.fixed + shard.columns.cells()];
+        let (mut machines, mut holding) = (gates.machines(), u32::MAX);
+        for task in (0..shard.rows()).zip(0..) {
+            checkpoint();
+            gates.load_cells(task, values, &mut row);
+            let machine = gates.run(&mut machines, task, &mut row);
+            for output in 0..machine.outputs() {
+                holding &= machine.output(output, &row).zeros();
+            }
+        }
+        holding.trailing_ones() as usize >= P::LANES
     }
 }
 

@@ -136,10 +136,10 @@ impl<'a> Solver<'a> {
 
     /// From a row's fixed columns and cells to the new value of each cell of a direct method, or to
     /// the numerator and the denominator of a division. The method must be one that [can run](Self::can_run).
-    /// It is for rows on which the fixed columns are zero, but for those that are `used`.
-    pub fn program(&self, method: &Method, used: impl Fn(usize) -> bool) -> Program {
+    /// It is for rows that have the fixed values that are `known`.
+    pub fn program(&self, method: &Method, known: impl Fn(usize) -> Option<Fr>) -> Program {
         let graph = Graph::default();
-        let (row, values) = graph.row_using(self.relation, used);
+        let (row, values) = graph.row_knowing(self.relation, known);
         let fraction = |solution| {
             let split = self.split(solution, &|node| values[node], &|value| graph.constant(value));
             let [offset, slope] = split.expect("the gate is linear in the cell");
@@ -155,6 +155,34 @@ impl<'a> Solver<'a> {
             row[self.relation.columns().fixed + usize::from(solution.cell)].define(output);
         }
         graph.compile(&row, &outputs)
+    }
+
+    /// From a row to those of its gates that might not be zero, once `method` has run on it.
+    ///
+    /// A direct solution sets its cell to `−offset·slope`, which leaves `offset·(1 − slope²)` and the
+    /// powers that it left out. No later solution of the method changes what that gate reads.
+    pub fn unsolved(
+        &self,
+        method: Option<&Method>,
+        known: impl Fn(usize) -> Option<Fr>,
+    ) -> Program {
+        let graph = Graph::default();
+        let (row, values) = graph.row_knowing(self.relation, known);
+        let is_zero = |node: NodeId| values[node].as_constant() == Some(Fr::ZERO);
+        let is_exact = |solution: &&Solution| {
+            let split = self.split(**solution, &|node| values[node], &|it| graph.constant(it));
+            let reads_cell = |power: NodeId| self.reads[power.index()].has(solution.cell);
+            split.and_then(|[_, slope]| slope.as_constant()).is_some_and(|it| it * it == Fr::ONE)
+                && self.powers.iter().all(|&(power, _)| !reads_cell(power) || is_zero(power))
+        };
+        let solutions = match method {
+            Some(Method::Direct(solutions)) => &solutions[..],
+            _ => &[],
+        };
+        let mut gates = Vec::from_iter(self.relation.gates().iter().map(|it| Some(it.polynomial)));
+        solutions.iter().filter(is_exact).for_each(|it| gates[usize::from(it.gate)] = None);
+        let left = gates.into_iter().flatten().filter(|&gate| !is_zero(gate));
+        graph.compile(&row, &Vec::from_iter(left.map(|gate| values[gate])))
     }
 }
 

@@ -9,7 +9,7 @@ use shardproof_kernels::{Kernel, MAX_LANES, Packed, Pass};
 use shardproof_verifier::Fr;
 
 use super::{Carried, Left, is_defined_here};
-use crate::derivation::{Step, across::Across};
+use crate::derivation::{Step, across};
 use crate::{Shard, needs::Needs, packing::List};
 
 /// With fewer witnesses, most of each vector would be idle.
@@ -163,10 +163,10 @@ impl<'a, P: Packed> Values<'a, P> {
         let row = vec![P::zero(); shard.columns.fixed + shard.columns.cells()];
         let wires = Abreast::new(witnesses, shard.last_variable());
         let mut values = Self { shard, wires, sums, places, row };
-        let across = Across::of(shard, &shard.definitions, &needs.steps)?;
+        let across = across::programs(shard, &shard.definitions, &needs.steps)?;
         let mut machines = across.machines();
         for (index, &step) in needs.steps.iter().enumerate() {
-            let machine = across.step(&mut machines, (index, step), values.row_of(step)?);
+            let machine = across.run(&mut machines, (index, step.row), values.row_of(step)?);
             for (output, position) in shard.definitions.outputs(shard, step).enumerate() {
                 values.places[position] = values.sums.len() as u32;
                 values.sums.push(machine.output(output, &values.row));
@@ -200,10 +200,10 @@ impl<'a, P: Packed> Values<'a, P> {
     fn exceptions(&mut self) -> Option<[Vec<Fr>; MAX_LANES]> {
         let (shard, mut lanes) = (self.shard, [Fr::ZERO; MAX_LANES]);
         let steps = Vec::from_iter(shard.derivation.divisions());
-        let across = Across::of(shard, &shard.derivation, &steps)?;
+        let across = across::programs(shard, &shard.derivation, &steps)?;
         let (mut machines, mut all) = (across.machines(), [const { Vec::new() }; MAX_LANES]);
         for (index, step) in steps.into_iter().enumerate() {
-            let machine = across.step(&mut machines, (index, step), self.row_of(step)?);
+            let machine = across.run(&mut machines, (index, step.row), self.row_of(step)?);
             let flat = machine.output(1, &self.row).zeros();
             if flat != 0 {
                 self.get(shard.derivation.outputs(shard, step).next()?)?.store(&mut lanes);

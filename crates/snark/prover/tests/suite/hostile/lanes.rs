@@ -1,11 +1,13 @@
 //! Crafted requests for chunks of a key with several slots.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use ark_ff::{AdditiveGroup, Field};
+use ark_ff::{AdditiveGroup, BigInteger, Field};
 use rand::{RngExt, SeedableRng, seq::IndexedRandom, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 use rayon::{ThreadPool, ThreadPoolBuilder, prelude::*};
+use shardproof_circuit::R1csLayout;
 use shardproof_digest::Digest;
 use shardproof_prover::commitment::stride;
 use shardproof_prover::fixture::drawn::edge;
@@ -15,7 +17,7 @@ use shardproof_prover::{
 use shardproof_verifier::{Fr, GateChallenges, Wiring};
 
 use super::any_relation::{ask_again, shard_and_slices};
-use super::crafted::{basis, derivation, words};
+use super::crafted::{basis, derivation, extreme_variables, in_full, words};
 
 /// One row of zeros. Its relation has the gate `fixed·cell`, and squares the cell so many times more
 /// in nodes that no gate uses.
@@ -48,6 +50,63 @@ fn a_node_of_huge_degree_that_no_gate_uses_gets_no_lanes() {
     for squares in [4, 40, 5000] {
         assert_eq!(answer(squares), Answer::Refusal(Refusal::MalformedShard));
     }
+}
+
+/// A few quintic rows, each with a direct step for its main gate. Variables repeat within a row and
+/// are written twice, slopes are not always units, and a step may leave out a power that counts.
+fn shard_with_doubtful_steps(rng: &mut ChaCha8Rng) -> (Vec<u8>, Vec<Vec<u8>>) {
+    let (relation, rows, count) = (R1csLayout::Quintic.relation(), rng.random_range(1..4), 12);
+    let (columns, gates) = (relation.columns(), relation.gates());
+    let degrees = relation.polynomials().degrees_in_cells();
+    let main = (0..gates.len()).max_by_key(|&at| degrees[gates[at].polynomial]).unwrap() as u64;
+    let fixed = |at| {
+        let share = if at % columns.fixed < columns.cells() { 0.9 } else { 0.1 };
+        let value = *[1, 1, -1, -1, 2].choose(rng).unwrap() * i32::from(rng.random_bool(share));
+        Fr::from(value).0.to_bytes_le()
+    };
+    let fixed = Vec::from_iter((0..rows * columns.fixed).flat_map(fixed));
+    let drawn = Vec::from_iter((0..rows * columns.cells()).map(|_| rng.random_range(0..count)));
+    let used = Vec::from_iter(BTreeSet::from_iter(drawn.iter().copied().chain([0])));
+    let cells = Vec::from_iter(drawn.iter().map(|it| used.binary_search(it).unwrap() as u32));
+    let solved = Vec::from_iter((0..rows).map(|_| rng.random_range(0..columns.cells())));
+    let methods = Vec::from_iter(solved.iter().map(|&cell| [1, main, cell as u64]));
+    let shard = [
+        [*b"SPshard3", [0; 8]].concat(),
+        words(&[0, 0, 0, rows as u32, used.len() as u32, rows as u32]),
+        relation.to_bytes(),
+        fixed,
+        extreme_variables(used.len() as u32, rng),
+        words(&Vec::from_iter(0..rows as u32)),
+        words(&cells),
+        derivation(&Vec::from_iter(methods.iter().map(|it| &it[..])), (0..).zip(0..rows).collect()),
+        derivation(&[], Vec::new()),
+    ];
+    let written =
+        Vec::from_iter(cells.chunks(columns.cells()).zip(solved).map(|(row, at)| row[at]));
+    let given = (1..used.len() as u32).filter(|at| !written.contains(at)).count();
+    let slice = |_| {
+        let values = Vec::from_iter((0..given).map(|_| edge(rng)));
+        [b"SPslice1".to_vec(), in_full(&values)].concat()
+    };
+    (shard.concat(), (0..8).map(slice).collect())
+}
+
+/// Lanes skip the check of a gate that a step has solved. Witnesses side by side check every gate.
+#[test]
+fn lanes_refuse_every_gate_that_a_step_leaves_broken() {
+    let place = Place { log_rows: 3, log_chunk: 3, chunk: 0, stack: None };
+    let stack = Some(Stack { log_slots: 3, log_lanes: 3, log_groups: 0, ranges: 1 });
+    let (mut taken, mut broken) = (0, 0);
+    for seed in 0..3000 {
+        let (shard, slices) = shard_with_doubtful_steps(&mut ChaCha8Rng::seed_from_u64(seed));
+        let Ok(shard) = Shard::from_bytes(&shard).map(Arc::new) else { continue };
+        let refusal = |place| Chunk::new(place, shard.clone(), &slices).err();
+        let expected = refusal(place);
+        assert_eq!(refusal(Place { stack, ..place }), expected, "seed {seed}");
+        taken += usize::from(expected.is_none());
+        broken += usize::from(matches!(expected, Some(Refusal::Unsatisfied { .. })));
+    }
+    assert!(taken > 100 && broken > 100, "{taken} taken, and {broken} broken");
 }
 
 fn place(rng: &mut ChaCha8Rng) -> Place {
