@@ -8,6 +8,7 @@ use shardproof_verifier::encoding::{Reader, write_scalar};
 use shardproof_verifier::{DecodeError, Fr, GateChallenges, Layout, MAX_LOG_ROWS, Wiring};
 
 use crate::limits::{max_lanes_width, max_log_table, max_width};
+use crate::schedule::Planned;
 use crate::{InputKind, Place, Refusal, Stage};
 
 /// One step's question. `r` is the sum-check's point so far, lowest variable first.
@@ -97,11 +98,13 @@ impl Query {
         }
     }
 
-    /// Its kind, and for a grid how many variables are bound before it.
-    pub(crate) fn step_and_bound(&self) -> (Step, usize) {
+    /// What its place in a plan and its cost depend on.
+    pub(crate) fn planned(&self) -> Planned {
         match self {
-            Self::Lanes { rho: r, .. } | Self::Rounds { r, .. } => (self.step(), r.len()),
-            _ => (self.step(), 0),
+            Self::Lanes { rho: r, width, .. } | Self::Rounds { r, width, .. } => {
+                Planned { step: self.step(), bound: r.len(), width: *width }
+            }
+            _ => self.step().into(),
         }
     }
 

@@ -1,6 +1,10 @@
 //! The plan says what the combiner and the chunk function really do.
 
-use shardproof_prover::{AfterBarrier, Answer, Grouping, InputKind, Outline, Plan};
+use shardproof_circuit::R1csLayout;
+use shardproof_prover::{
+    AfterBarrier, Answer, Grouping, InputKind, Outline, Plan, RowSize, Schedule, Scheme,
+};
+use shardproof_verifier::Stacking;
 
 use crate::sample::Sample;
 
@@ -29,4 +33,24 @@ fn a_plan_describes_each_barrier_of_an_attempt() {
             }
         }
     }
+}
+
+/// A run that an earlier version began has promised its workers that version's costs.
+#[test]
+fn wide_grids_are_paid_more_and_no_barrier_less_than_earlier_versions_promised() {
+    let relation = R1csLayout::Quintic.relation();
+    let costs = |widths: &[u8]| {
+        let outline = Outline {
+            scheme: Scheme::Powers,
+            log_chunk: 13,
+            schedule: Schedule(widths.to_vec()),
+            stacking: Stacking { witnesses: 16, width: 1, log_lanes: 4 },
+            row: RowSize::new(&relation, relation.alone()),
+        };
+        Plan::from(outline).usual_costs()
+    };
+    let (narrow, wide) = (costs(&[1, 1, 1, 2, 3]), costs(&[2, 3, 3]));
+    let promised = [262_144, 15_270, 5047, 6472, 3793, 3793, 3793, 3793, 943, 9, 2032, 124_519];
+    assert!(narrow.iter().zip(promised).all(|(&cost, promised)| cost >= promised), "{narrow:?}");
+    assert!(wide.iter().sum::<u64>() > narrow.iter().sum());
 }
