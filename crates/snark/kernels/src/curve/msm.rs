@@ -14,8 +14,7 @@ use rayon::prelude::*;
 use super::{
     chains::Handle,
     digits::{Recode, Terms, Window},
-    halves::{self, Digit, SplitPoints, SplitScalars},
-    list::List,
+    halves::{SplitPoints, SplitScalars},
     point::Point,
     sums::{Term, sum_by_key},
 };
@@ -39,7 +38,7 @@ const BUCKETS_A_TASK: usize = 1 << 14;
 const LONGEST_PIECE: usize = 1 << 18;
 
 /// With more, reading twice as many points at random costs what the buckets save.
-const MOST_TERMS_SPLIT: usize = 1 << 18;
+const MOST_TERMS_SPLIT: usize = 1 << 13;
 
 /// The two halves of a shorter scalar have more bits than it has.
 const FEWEST_BITS_SPLIT: usize = 240;
@@ -64,86 +63,17 @@ fn sum_long(kernel: Kernel, points: &[Point], scalars: &[Fr], blocks: &[Block]) 
     if terms > MOST_TERMS_SPLIT || blocks.iter().all(|block| block.terms.bits < FEWEST_BITS_SPLIT) {
         return sum_class(kernel, points, blocks);
     }
-    let plan = Layout::cheapest(terms, halves::BITS, 2..=8, |width| (1 << (2 * width)) / 7);
-    let windows = &Window::covering(halves::BITS, plan.windows);
-    let mut triples = vec![Point::IDENTITY; 3 * terms];
-    let (mut rest, mut first, mut firsts) = (triples.as_chunks_mut().0, 0, Vec::new());
-    for block in blocks {
-        let indices = &block.terms.indices;
-        let triples = rest.split_off_mut(..indices.len()).expect("each term has room");
-        kernel.run(SplitPoints { points: &points[block.first..], indices, triples });
-        firsts.push(first);
-        first += indices.len();
+    let (mut pairs, mut firsts) = (Vec::with_capacity(terms), Vec::new());
+    for Block { first, terms: Terms { indices, .. } } in blocks {
+        firsts.push(2 * pairs.len());
+        kernel.run(SplitPoints { points: &points[*first..], indices, pairs: &mut pairs });
     }
     let split = |(block, first): (&Block, usize)| {
         let (scalars, indices) = (&scalars[block.first..], &block.terms.indices);
-        (first, kernel.run(SplitScalars { scalars, indices, windows }))
+        Block { first, terms: kernel.run(SplitScalars { scalars, indices }) }
     };
-    let blocks: &Vec<_> = &blocks.par_iter().zip(firsts).map(split).collect();
-    let triples = &triples[..];
-    let tasks = windows.par_chunks(plan.windows_a_task).enumerate().flat_map(|(task, windows)| {
-        let shares = blocks.par_chunks(blocks.len().div_ceil(plan.shares));
-        shares.map(move |blocks| {
-            let count = |w: &Window| (w.largest_digit() + 1) * w.largest_digit() - 1;
-            let (runs, keys) = BucketRun::lay_out(
-                windows.iter().map(|w| (w.offset - windows[0].offset, count(w))),
-            );
-            let terms =
-                &mut kernel.run(Turned { blocks, first: task * plan.windows_a_task, runs: &runs });
-            let mut buckets = vec![Point::IDENTITY; keys];
-            sum_by_key(kernel, triples, terms, &mut buckets);
-            let (mut runs, mut buckets) = halve(kernel, &runs, &buckets, terms);
-            for [t, s] in runs.as_chunks_mut().0 {
-                s.offset = t.offset;
-                buckets[t.first..][..t.count]
-                    .iter_mut()
-                    .for_each(|it| *it = halves::sixth_turn(it));
-            }
-            while runs.iter().any(|run| run.count > 1) {
-                (runs, buckets) = halve(kernel, &runs, &buckets, terms);
-            }
-            (
-                windows[0].offset,
-                horner(
-                    runs.iter().map(|run| (run.offset, buckets[run.first].to_affine())).collect(),
-                ),
-            )
-        })
-    });
-    horner(tasks.collect())
-}
-
-struct Turned<'a> {
-    blocks: &'a [(usize, Vec<Vec<Digit>>)],
-    first: usize,
-    runs: &'a [BucketRun],
-}
-
-impl Pass for Turned<'_> {
-    type Output = Vec<Term>;
-
-    #[inline(always)]
-    fn run<P: Packed>(self) -> Vec<Term> {
-        let scalars: usize = self.blocks.iter().map(|block| block.1[0].len()).sum();
-        let mut terms = Vec::with_capacity((scalars * self.runs.len()).next_multiple_of(BLOCK));
-        for (window, run) in (self.first..).zip(self.runs) {
-            for (first, digits) in self.blocks {
-                let (filled, first_key) = (terms.len(), run.first as u32);
-                terms.resize(filled + digits[window].len(), Term::NONE);
-                for ((term, &Digit(digit)), place) in
-                    terms[filled..].iter_mut().zip(&digits[window]).zip(*first as u32..)
-                {
-                    let key =
-                        if digit >> 3 == 0 { Term::NONE.key } else { first_key + (digit >> 3) - 1 };
-                    *term = Term {
-                        key,
-                        point: Handle::new((3 * place + (digit >> 1 & 3)) as usize, digit & 1 == 1),
-                    };
-                }
-            }
-        }
-        terms
-    }
+    let blocks: Vec<_> = blocks.par_iter().zip(firsts).map(split).collect();
+    sum_class(kernel, pairs.as_flattened(), &blocks)
 }
 
 struct Block {
@@ -157,7 +87,7 @@ fn sum_class(kernel: Kernel, points: &[Point], blocks: &[Block]) -> G1Projective
     let Some(bits) = blocks.iter().map(|block| block.terms.bits).max().filter(|_| terms > 0) else {
         return G1Projective::ZERO;
     };
-    let plan = Layout::cheapest(terms, bits, 1..=WIDEST, |width| 1 << (width - 1));
+    let plan = Layout::cheapest(terms, bits, rayon::current_num_threads());
     let windows = Window::covering(bits, plan.windows);
     let tasks = windows.par_chunks(plan.windows_a_task).flat_map(|windows| {
         let shares = blocks.par_chunks(blocks.len().div_ceil(plan.shares));
@@ -176,20 +106,12 @@ struct Layout {
 
 impl Layout {
     /// The plan that should finish first, by a count of additions.
-    fn cheapest(
-        terms: usize,
-        bits: usize,
-        widths: std::ops::RangeInclusive<usize>,
-        buckets: impl Fn(usize) -> usize,
-    ) -> Self {
-        let threads = rayon::current_num_threads().min(terms.div_ceil(TERMS_A_THREAD));
-        let plans = widths.flat_map(|width| {
+    fn cheapest(terms: usize, bits: usize, threads: usize) -> Self {
+        let threads = threads.min(terms.div_ceil(TERMS_A_THREAD));
+        let plans = (1..=WIDEST).flat_map(|width| {
             let windows = bits.div_ceil(width);
             // On average: `bits % windows` of the windows are one bit wider than the others.
-            let buckets = (0..windows)
-                .map(|at| buckets(bits / windows + usize::from(at < bits % windows)))
-                .sum::<usize>()
-                .div_ceil(windows);
+            let buckets = ((windows + bits % windows) << (bits / windows - 1)) / windows;
             (1..=threads.min(terms.div_ceil(BLOCK))).map(move |shares| {
                 let windows_a_thread = (windows * shares).div_ceil(threads).min(windows);
                 let tasks_a_thread = (windows_a_thread * buckets).div_ceil(BUCKETS_A_TASK);
