@@ -60,6 +60,7 @@ Several cite `scripts/figures`, which was last in adb0a20.
 | [msm-chains](msm-chains.md) | How near the multiplier's limit can an MSM's additions come? |
 | [shared-reductions](shared-reductions.md) | What is left to gain on circuits that quintic rows do not help? |
 | [fast-chunks](fast-chunks.md) | How did a gate go from 38 to under 4 µs? |
+| [workers-cpu](workers-cpu.md) | What is left to gain on a stacked chunk without IFMA, and what do ten barriers cost? |
 | [lean-workers](lean-workers.md) | What does a worker spend beyond the chunk function? |
 | [witnesses-abreast](witnesses-abreast.md) | How are a batch's witnesses sliced together? |
 
