@@ -327,7 +327,7 @@ impl Proving {
 
     /// To be called several times a second.
     pub fn tick(&mut self) {
-        self.runs.store_old_bodies(&mut self.cx);
+        self.runs.store_an_old_body(&mut self.cx);
         self.audits.start_audit(&mut self.cx);
         self.audits.start_turn(&mut self.cx);
         self.receipts.review_followers(&mut self.cx, &mut self.audits);

@@ -14,6 +14,7 @@ use shardproof_prover::fixture::Fixture;
 
 use crate::{
     late_trials::first_lies,
+    rig::CIRCUIT,
     service::{Script, Service, truth},
     trailing::with_lag,
     trial::credits,
@@ -67,6 +68,25 @@ async fn a_slow_run_stores_them_and_does_not_wait_for_that() {
     service.join(4);
     service.run(30 * SECOND, truth).await;
     assert!(service.is_proved() && stored(&service).await == 0);
+}
+
+#[tokio::test]
+async fn old_runs_together_store_one_a_second_and_the_oldest_go_first() {
+    let mut service = at_the_opening(Service::start(4).await, all_but_the_opening).await;
+    service.holds = is_put;
+    let mut runs = Vec::new();
+    for tenant in ["a", "b", "c", "d", "e"] {
+        let key = service.cut.key.clone();
+        service.core.ledger(|l| l.add_circuit(tenant, CIRCUIT, CIRCUIT, key)).unwrap();
+        service.submit_after(tenant, CIRCUIT, 0, |_, run| runs.push(run)).await;
+        service.run(100 * MILLISECOND, all_but_the_opening).await;
+    }
+    service.run(4 * SECOND, all_but_the_opening).await;
+    for seconds in 1..=6 {
+        service.run(SECOND, all_but_the_opening).await;
+        assert_eq!(service.tasks.len(), seconds);
+    }
+    assert_eq!(Vec::from_iter(service.tasks.iter().skip(1).map(|it| it.run)), runs);
 }
 
 #[tokio::test]

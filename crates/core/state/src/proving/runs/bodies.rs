@@ -9,14 +9,16 @@ use std::mem::take;
 use bytes::Bytes;
 use shardproof_protocol::Id;
 
-use super::Runs;
-use super::Work;
+use super::{Live, Runs, Work};
 use crate::proving::context::Context;
 use crate::records::Marking;
 use crate::time::{SECOND, Time};
 
 /// From a run's first barrier. It bounds what a crash of the leader and the workers together can cost.
 const KEPT_FOR: Time = 5 * SECOND;
+/// Between two bodies that are stored only for their age. Long jobs have few. When the service is
+/// late every run is old, and storing them all would make it later.
+const OLD_BODIES_APART: Time = SECOND;
 
 /// Those of one run.
 #[derive(Default)]
@@ -81,22 +83,26 @@ impl Runs {
             && self.live.get(&run).is_none_or(|live| !live.bodies.are_awaited())
     }
 
-    pub fn store_old_bodies(&mut self, cx: &mut Context) {
-        let now = cx.now;
-        self.store_bodies(cx, |bodies| bodies.first_barrier.is_some_and(|it| it + KEPT_FOR <= now));
+    /// The oldest run has the most to lose, and goes first.
+    pub fn store_an_old_body(&mut self, cx: &mut Context) {
+        let keeping = self.live.iter_mut().filter(|(_, it)| !it.bodies.kept.is_empty());
+        if cx.now >= self.next_old_body
+            && let Some((&run, Live { bodies, .. })) =
+                keeping.min_by_key(|(_, it)| it.bodies.first_barrier)
+            && bodies.first_barrier.is_some_and(|it| it + KEPT_FOR <= cx.now)
+        {
+            let (key, bytes) = bodies.kept.remove(0);
+            bodies.on_their_way += 1;
+            self.next_old_body = cx.now + OLD_BODIES_APART;
+            cx.spawn(run, Work::Put(key, bytes));
+        }
     }
 
     pub fn store_all_bodies(&mut self, cx: &mut Context) -> Vec<u64> {
         let first = cx.tasks.next_number();
-        self.store_bodies(cx, |_| true);
-        (first..cx.tasks.next_number()).collect()
-    }
-
-    fn store_bodies(&mut self, cx: &mut Context, is_due: impl Fn(&Bodies) -> bool) {
-        let due =
-            self.live.iter().filter(|(_, it)| it.bodies.care == Care::Kept && is_due(&it.bodies));
-        for run in Vec::from_iter(due.map(|(&run, _)| run)) {
+        for run in Vec::from_iter(self.live.keys().copied()) {
             self.take_care(cx, run, Care::Stored);
         }
+        (first..cx.tasks.next_number()).collect()
     }
 }

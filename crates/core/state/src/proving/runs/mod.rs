@@ -48,6 +48,8 @@ use crate::{
 #[derive(Default)]
 pub struct Runs {
     live: BTreeMap<Id, Live>,
+    /// When the next body may be stored for its age.
+    next_old_body: Time,
     early: Early,
     /// Those that earlier leaders recorded.
     inherited: BTreeSet<Id>,
