@@ -5,6 +5,7 @@ use std::time::Duration;
 use shardproof_coordinator::keys::{JOURNALS, journal};
 use shardproof_coordinator::records::{FeedHead, Stored, key, put};
 use shardproof_protocol::Id;
+use shardproof_store::Archive;
 use tokio::time::{Instant, sleep};
 
 use crate::bucket::Fate;
@@ -43,6 +44,34 @@ async fn the_archive_takes_over_two_hundred_receipts_and_one_tenants_batches_a_s
         let left = shardproof_store::Term::scan(&*term, folder).await.unwrap();
         assert_eq!(left.len() as u64, RECENT, "{folder}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_term_searches_only_for_the_first_job_that_it_archives_and_replaces_no_other_historys() {
+    let site = Site::new().await;
+    let foreign = key::job(TENANT, 9);
+    let archive = Archive::of(site.open().await);
+    assert_eq!(archive.add(&foreign, b"another").await, Ok(true));
+    drop(archive);
+    site.lead(async |leader| {
+        let searches = || {
+            let usage = leader.resources.blobs.usage();
+            usage.get(&("get", "archive".into())).map_or(0, |it| it.requests)
+        };
+        let before = searches();
+        for batch in 0..=RECENT + 9 {
+            leader.skip("bob", batch, None).await.unwrap();
+            sleep(Duration::from_secs(1)).await;
+        }
+        assert_eq!((archived(&site, "job/bob").await, searches() - before), (10, 2));
+        for batch in 0..=RECENT + 9 {
+            leader.skip(TENANT, batch, None).await.unwrap();
+        }
+        sleep(Duration::from_secs(20)).await;
+        assert_eq!(archived(&site, &format!("job/{TENANT}")).await, 10);
+        assert_eq!(leader.resources.archive.get(&foreign).await.unwrap(), b"another");
+    })
+    .await;
 }
 
 #[tokio::test(start_paused = true)]

@@ -43,7 +43,7 @@ enum Listed {
     All,
 }
 
-fn folder_of(record: &str) -> &str {
+pub(super) fn folder_of(record: &str) -> &str {
     record.rsplit_once('/').unwrap_or_default().0
 }
 
