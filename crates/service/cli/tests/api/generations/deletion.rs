@@ -243,7 +243,7 @@ async fn no_restore_frees_a_deleted_number() {
         service.join(0, &[0, 1]).await;
         service.submit(2, 2).await.unwrap();
         let stopped = service.stop().await;
-        let (snapshot, bucket) = (stopped.records().await, stopped.bucket().await);
+        let snapshot = stopped.records().await;
         stopped.start().await;
         service.join(2, &[2, 3]).await;
         service.join(4, &[4, 5]).await;
@@ -259,10 +259,8 @@ async fn no_restore_frees_a_deleted_number() {
             restore(&service, stopped).await;
         } else {
             stopped.blobs.delete_prefix("deployment").await.unwrap();
-            // The snapshot's witnesses would be lacking if the collector had come first.
-            for (key, bytes) in bucket.into_iter().filter(|it| it.0.starts_with("_uploads/")) {
-                stopped.blobs.put(&key, bytes.into()).await.unwrap();
-            }
+            // As the collector does, if it comes first.
+            stopped.blobs.delete_prefix("_uploads").await.unwrap();
             assert_eq!(restore_with_loss(&service, stopped).await["lacking"], json!([]));
         }
         assert_eq!(service.alice.deleted().await.unwrap(), bounds(6, 3));
