@@ -37,7 +37,8 @@ mod tasks;
 mod verdict_pages;
 
 pub use shardproof_state::{
-    core, fleet, keys, ledger, needs, panics, proofs, proving, records, spec, task_error, time,
+    core, fleet, keys, ledger, memory, needs, panics, proofs, proving, records, spec, task_error,
+    time,
 };
 
 pub use self::{

@@ -18,6 +18,7 @@ use super::{
     tenant::{Tenant, conflict},
 };
 use crate::{
+    memory::Share,
     records::{JobRecord, Statement},
     time::SECOND,
 };
@@ -124,7 +125,7 @@ impl Ledger {
 
     /// Cut keys that did not fit would kill one leader after another.
     fn check_held_by_all(&self, more: u64) -> Result<(), ApiError> {
-        let most = (self.limits.machine_bytes / 4).max(3 * HELD_BYTES_PER_TENANT);
+        let most = Share::CutKeys.bytes(self.limits.machine_bytes).max(3 * HELD_BYTES_PER_TENANT);
         if more + self.circuits.values().map(|it| it.size.held).sum::<u64>() <= most {
             return Ok(());
         }
@@ -384,7 +385,7 @@ impl Ledger {
     ) -> Result<(), ApiError> {
         let slices = self.witnesses(tenant).chain([new]).map(|it| self.slices(tenant, it));
         let slices = slices.sum::<usize>();
-        let for_all = (self.limits.machine_bytes / 4 / BYTES_A_SLICE) as usize;
+        let for_all = (Share::SliceNames.bytes(self.limits.machine_bytes) / BYTES_A_SLICE) as usize;
         let for_all = stretched(for_all.max(3 * SLICES_PER_TENANT));
         let message = match self.uploads_of(tenant).len() {
             open if open >= stretched(UPLOADS_PER_TENANT) => {

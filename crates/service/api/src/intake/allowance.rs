@@ -7,6 +7,7 @@ use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
+use shardproof_coordinator::memory::Share;
 use shardproof_protocol::api::{ApiError, ErrorCode};
 use shardproof_slicing::Slicer;
 use tokio::sync::Semaphore;
@@ -94,11 +95,12 @@ pub struct Allowances {
 impl Allowances {
     /// Each has a share of this slicer, and of a machine with so much memory.
     pub fn new(slicer: Slicer, machine_bytes: u64) -> Self {
-        // A caller can hold transfers, answers and calculators for as long as it likes. So those
-        // pools are the largest. With bodies that are arriving, all have half of the machine.
-        let pools = [8, 32, 32, 32, 16].map(|part| Pool::new(MEMORY_BYTES, machine_bytes / part));
-        let calculators = Pool::new(shardproof_calculator::MAX_BYTES, machine_bytes / 16);
-        let slicer = slicer.carrying((machine_bytes as usize / 8).max(2 * CARRIED_BYTES));
+        let bytes = |share: Share| share.bytes(machine_bytes);
+        let pools =
+            [Share::Transfers, Share::ReadPacks, Share::Storing, Share::Inputs, Share::Answers];
+        let pools = pools.map(|share| Pool::new(MEMORY_BYTES, bytes(share)));
+        let calculators = Pool::new(shardproof_calculator::MAX_BYTES, bytes(Share::Calculators));
+        let slicer = slicer.carrying((bytes(Share::Carried) as usize).max(2 * CARRIED_BYTES));
         Self { slicer, pools, calculators, all: Mutex::default() }
     }
 
@@ -159,10 +161,11 @@ mod tests {
         }
     }
 
-    /// Cut keys, the names of slices, half-sent bodies and carried values may have three quarters.
+    /// Half-sent bodies have as much as transfers.
     #[test]
-    #[should_panic(expected = "known issue")]
     fn so_it_does_beside_the_other_pools() {
-        assert!(most_held(32 << 30) <= 8 << 30, "known issue: all pools together overfill it");
+        let others = [Share::CutKeys, Share::SliceNames, Share::Transfers, Share::Carried];
+        let all = most_held(32 << 30) + others.map(|it| it.bytes(32 << 30)).iter().sum::<u64>();
+        assert!(all <= 27 << 30, "all pools together may hold {all} bytes");
     }
 }

@@ -103,7 +103,7 @@ fn a_tenants_cut_keys_are_bounded_in_the_leaders_memory() {
 #[test]
 fn so_are_those_of_all_tenants_and_a_small_circuit_still_fits() {
     let cut = Fixture::generated(Kind::Random, 64, 0, 6);
-    let limits = Limits { machine_bytes: 4 << 30, ..Limits::default() };
+    let limits = Limits { machine_bytes: 8 << 30, ..Limits::default() };
     let mut core = core_with(Policy { limits, ..Policy::default() }, &cut);
     let chunks = vec![cut.key.chunks[0].clone(); 8192];
     let key = Arc::new(CutKey { gates: 1 << 19, chunks, ..(*cut.key).clone() });
@@ -140,7 +140,7 @@ fn tenants_who_fill_that_room_leave_another_a_reserve_and_its_first_batch() {
     let chunks = vec![cut.key.chunks[0].clone(); 8192];
     cut.key = Arc::new(CutKey { gates: 1 << 19, chunks, ..(*cut.key).clone() });
     cut.slices = vec![Vec::new(); 8192];
-    let limits = Limits { machine_bytes: 8 << 30, ..Limits::default() };
+    let limits = Limits { machine_bytes: 32 << 30, ..Limits::default() };
     let mut core = core_with(Policy { limits, ..Policy::default() }, &cut);
     submit(&mut core, &cut, 1);
     let (statement, prior) = (Statement::new(CIRCUIT, 1, &cut.public), Prior::default());
@@ -153,7 +153,7 @@ fn tenants_who_fill_that_room_leave_another_a_reserve_and_its_first_batch() {
         }
         opened
     });
-    // With the job, they take 512 bytes a slice of a quarter of the machine.
+    // With the job, they take 512 bytes a slice of a sixteenth of the machine.
     assert_eq!(others.len(), 511);
     let reserved = open(&mut core, &cut, 2);
     let refusal = try_open(&mut core, &cut, 3).unwrap_err();
