@@ -10,6 +10,7 @@ pub mod fleet;
 pub mod instruments;
 pub mod keys;
 pub mod ledger;
+pub mod lending;
 pub mod memory;
 pub mod needs;
 pub mod panics;

@@ -2,16 +2,17 @@
 //! With one cell it posts only once it has a ban or a revocation, for its standbys.
 
 use std::convert::Infallible;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, atomic::Ordering::Relaxed};
 use std::time::Duration;
 
 use shardproof_protocol::Id;
 use shardproof_protocol::api::ApiError;
+use shardproof_state::lending::{CellLoad, Homes, Snapshot};
 use shardproof_store::DurableLog;
 use tokio::time::{Instant, sleep};
 
 use super::gossip::{Posting, Register, SILENCE, Status};
-use super::{Cells, GLANCE, PATIENCE, homes::Homes, plan::CellLoad, unavailable, until};
+use super::{Cells, GLANCE, PATIENCE, unavailable, until};
 use crate::{Leader, Node, core::Core};
 
 const LOOKING_PERIOD: Duration = Duration::from_millis(100);
@@ -183,14 +184,22 @@ impl CellSync<'_> {
         let former = self.cells.seats()[own as usize].posting.as_ref().map(demand);
         let mut homes =
             Homes::new(own, self.leader.resources.host.seed(), former.unwrap_or_default());
+        let began = Instant::now();
         loop {
             sleep(STATUS_PERIOD).await;
             let cell_load = |seat: &super::Seat| -> Option<CellLoad> {
                 let posting = seat.posting.as_ref().filter(|it| it.changed.elapsed() < SILENCE)?;
                 Some(posting.status.cell_load.clone()).filter(|it| it.is_settled)
             };
-            let others = Vec::from_iter(self.cells.seats().iter().map(cell_load));
-            let cell_load = homes.round(self.leader, &self.node.vitals, others).await?;
+            let mut others = Vec::from_iter(self.cells.seats().iter().map(cell_load));
+            let vouched = homes.expect(began.elapsed(), &mut others);
+            let seen = self.leader.peek(|driver| Snapshot::of(&mut driver.core, vouched)).await?;
+            let lacks_cpu = self.node.vitals.lacks_cpu.load(Relaxed);
+            let (cell_load, errands) = homes.round(began.elapsed(), seen, lacks_cpu, others);
+            if !errands.is_empty() {
+                let take = |core: &mut Core| errands.into_iter().for_each(|it| it.take(core));
+                self.leader.peek(|driver| take(&mut driver.core)).await?;
+            }
             if let Some(status) = &mut *self.status.lock().await {
                 (status.beat.1, status.cell_load) = (status.beat.1 + 1, cell_load);
                 status.post(self.term).await.map_err(unavailable)?;

@@ -10,10 +10,11 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use shardproof_digest::Digest;
 use shardproof_protocol::Id;
+use shardproof_state::lending::CellLoad;
 use shardproof_store::{Error, Metadata, STORE_COMMIT_BYTES, Service, Term};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{Cells, plan::CellLoad, until};
+use super::{Cells, until};
 use crate::records::{Convict, Directory, decode, encode};
 use crate::{Leader, Node, ledger::Revoked};
 

@@ -5,18 +5,12 @@
 //! metadata store, and acts on those of the others. So a cell needs no other to have a leader.
 
 mod cell_sync;
-mod demand;
 mod founding;
 mod gossip;
-mod homes;
-mod plan;
-mod progress;
 mod reminders;
 mod revocations;
-mod shares;
 mod site;
 mod spreading;
-mod travel;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -26,11 +20,11 @@ use anyhow::ensure;
 use futures::{FutureExt, StreamExt, channel::mpsc};
 use shardproof_protocol::Id;
 use shardproof_protocol::api::{ApiError, ErrorCode, MAX_CELLS};
+use shardproof_state::lending::closed_to_newcomers;
 use shardproof_store::{Blobs, DurableLog, HighWaterMark, Metadata};
 use tokio::time::{Instant, sleep, timeout};
 use tracing::Instrument;
 
-use self::demand::closed_to_newcomers;
 use self::gossip::{Posting, Register};
 pub use self::site::{Site, StoreSite, seen_marks_file};
 use crate::records::key;

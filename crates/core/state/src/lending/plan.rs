@@ -1,6 +1,6 @@
 //! How many workers each cell sends to each other.
 //!
-//! All leaders make the same plan from the same musters, and each carries out its own part. Proven
+//! All leaders make the same plan from the same loads, and each carries out its own part. Proven
 //! workers and strangers are shared out apart, so free identities cannot push a proven worker out.
 
 use serde::{Deserialize, Serialize};
@@ -18,7 +18,7 @@ const SLACK: f64 = 1.5;
 
 /// One cell's workers and work.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct CellLoad {
+pub struct CellLoad {
     /// False until the workers have had time to find a new leader.
     pub is_settled: bool,
     /// Those that are connected and responsive, and are not being sent away.
@@ -27,15 +27,21 @@ pub(super) struct CellLoad {
     pub movable: [u32; 2],
     /// Those of the median proven worker.
     pub threads: Option<u32>,
+    /// Whether it has work.
     pub need: Need,
+    /// How much.
     pub demand: Demand,
+    /// Those that it is sending away.
     pub passes: Vec<Pass>,
 }
 
+/// Whether a cell has work for workers.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(super) enum Need {
+pub enum Need {
+    /// It has no job.
     #[default]
     Idle,
+    /// Its jobs advance.
     Busy,
     /// It has jobs, and no worker or no progress.
     Starved,
@@ -43,11 +49,14 @@ pub(super) enum Need {
 
 /// A worker that is being sent to another cell, or has just gone there.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub(super) struct Pass {
+pub struct Pass {
+    /// Who goes.
     pub worker: Address,
+    /// To which cell.
     pub to: u32,
     /// For how many proofs it has been proven.
     pub age: Option<u64>,
+    /// Whether its session here has ended.
     pub has_left: bool,
 }
 
@@ -64,8 +73,8 @@ pub(super) struct Plan {
 
 /// A cell with no muster takes no part. One with jobs gives up its last worker only if that
 /// `had_a_turn`.
-pub(super) fn plan(own: usize, musters: &[Option<CellLoad>], had_a_turn: bool) -> Plan {
-    let led = musters.iter().enumerate().filter_map(|(cell, it)| Some((cell as u32, it.as_ref()?)));
+pub(super) fn plan(own: usize, loads: &[Option<CellLoad>], had_a_turn: bool) -> Plan {
+    let led = loads.iter().enumerate().filter_map(|(cell, it)| Some((cell as u32, it.as_ref()?)));
     let (cells, led): (Vec<_>, Vec<_>) = led.unzip();
     let place = |cell: u32| cells.binary_search(&cell).ok();
     let Some(us) = place(own as u32) else { return Plan::default() };
@@ -167,8 +176,8 @@ mod tests {
     }
 
     fn plans(cells: &[(u32, Need)], had_a_turn: bool) -> Vec<Vec<u32>> {
-        let musters = Vec::from_iter(cells.iter().map(|&(n, need)| cell_load(0, n, need, 0.0)));
-        let all = (0..cells.len()).map(|own| plan(own, &musters, had_a_turn));
+        let loads = Vec::from_iter(cells.iter().map(|&(n, need)| cell_load(0, n, need, 0.0)));
+        let all = (0..cells.len()).map(|own| plan(own, &loads, had_a_turn));
         all.map(|it| [it.lent.concat(), it.fed].concat()).collect()
     }
 
@@ -198,7 +207,7 @@ mod tests {
         let mut play = |seconds, jobs_a_second: [f64; 6]| {
             let mut moves = 0;
             for _ in 0..seconds {
-                let musters = Vec::from_iter((0..6).map(|cell| {
+                let loads = Vec::from_iter((0..6).map(|cell| {
                     let jobs = (0..100).filter(|_| lots.random_bool(jobs_a_second[cell] / 100.0));
                     done[cell] += JOB * jobs.count() as u64;
                     let tenant = Queued { done: done[cell], job: JOB, ..Queued::default() };
@@ -207,7 +216,7 @@ mod tests {
                     cell_load(0, workers[cell], Busy, 0.0).map(|it| CellLoad { demand, ..it })
                 }));
                 for from in 0..6 {
-                    for to in plan(from, &musters, true).lent.concat() {
+                    for to in plan(from, &loads, true).lent.concat() {
                         workers[from] -= 1;
                         workers[to as usize] += 1;
                         moves += 1;
@@ -252,16 +261,16 @@ mod tests {
 
     #[test]
     fn free_identities_push_no_proven_worker_out_even_beside_a_hog() {
-        let musters = [cell_load(5000, 40, Busy, 40.0), cell_load(0, 60, Busy, 1e6)];
-        assert!(plan(0, &musters, true).lent[1].is_empty());
+        let loads = [cell_load(5000, 40, Busy, 40.0), cell_load(0, 60, Busy, 1e6)];
+        assert!(plan(0, &loads, true).lent[1].is_empty());
     }
 
     #[test]
     fn a_cell_with_work_keeps_a_proven_worker_or_is_sent_one() {
-        let musters = [cell_load(9, 0, Busy, 0.01), cell_load(0, 2, Busy, 1e6)];
-        assert_eq!(plan(1, &musters, true).lent[1], [0]);
-        let musters = [cell_load(9, 2, Busy, 0.01), cell_load(0, 2, Busy, 1e6)];
-        assert_eq!(plan(0, &musters, true).lent[1], [1]);
+        let loads = [cell_load(9, 0, Busy, 0.01), cell_load(0, 2, Busy, 1e6)];
+        assert_eq!(plan(1, &loads, true).lent[1], [0]);
+        let loads = [cell_load(9, 2, Busy, 0.01), cell_load(0, 2, Busy, 1e6)];
+        assert_eq!(plan(0, &loads, true).lent[1], [1]);
     }
 
     #[test]
@@ -278,8 +287,8 @@ mod tests {
             let pass = Pass { worker: Address::default(), to: 2, age: Some(0), has_left };
             let lender =
                 cell_load(0, 20, Idle, 0.0).map(|it| CellLoad { passes: vec![pass; 10], ..it });
-            let musters = [lender, cell_load(0, 30, Idle, 0.0), cell_load(0, 0, Idle, 0.0)];
-            let sent: usize = (0..3).map(|own| plan(own, &musters, true).lent[1].len()).sum();
+            let loads = [lender, cell_load(0, 30, Idle, 0.0), cell_load(0, 0, Idle, 0.0)];
+            let sent: usize = (0..3).map(|own| plan(own, &loads, true).lent[1].len()).sum();
             assert!((6..=10).contains(&sent), "{sent}");
         }
     }

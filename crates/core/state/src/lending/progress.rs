@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use shardproof_protocol::Address;
-use tokio::time::Instant;
 
 use super::plan::Need;
 
@@ -26,35 +25,32 @@ pub(super) struct Reading {
 }
 
 /// A *turn* begins when a worker comes to a cell that has no responsive one.
+#[derive(Default)]
 pub(super) struct Advance {
     last: Reading,
     /// When something new was last asked, or there was nothing to ask.
-    advanced: Instant,
+    advanced: Duration,
     /// The count of ended runs as the turn began, and the time.
-    turn: (u64, Instant),
+    turn: (u64, Duration),
 }
 
 impl Advance {
-    pub fn new() -> Self {
-        Self { last: Reading::default(), advanced: Instant::now(), turn: (0, Instant::now()) }
-    }
-
     /// With the need comes whether the workers have had their turn at the cell's jobs.
-    pub fn read(&mut self, now: Reading) -> (Need, bool) {
+    pub fn read(&mut self, time: Duration, now: Reading) -> (Need, bool) {
         if !now.has_jobs || now.asked > self.last.asked {
-            self.advanced = Instant::now();
+            self.advanced = time;
         }
         if self.last.ready.is_empty() && !now.ready.is_subset(&self.last.here) {
-            self.turn = (self.last.ended, Instant::now());
+            self.turn = (self.last.ended, time);
         }
-        let is_stalled = self.advanced.elapsed() > STALL;
+        let is_stalled = time - self.advanced > STALL;
         let need = match now.has_jobs {
             true if now.ready.is_empty() || is_stalled => Need::Starved,
             true => Need::Busy,
             false => Need::Idle,
         };
         // The scheduler may wait for more workers before it asks a newcomer.
-        let is_stuck = is_stalled && now.owe_nothing && self.turn.1.elapsed() > STALL;
+        let is_stuck = is_stalled && now.owe_nothing && time - self.turn.1 > STALL;
         let had_a_turn = now.ended > self.turn.0 || is_stuck;
         self.last = now;
         (need, had_a_turn)
@@ -63,7 +59,6 @@ impl Advance {
 
 #[cfg(test)]
 mod tests {
-    use tokio::time::sleep;
 
     use super::*;
 
@@ -72,21 +67,19 @@ mod tests {
         Reading { has_jobs: true, ready: here.clone(), here, owe_nothing: true, ..<_>::default() }
     }
 
-    #[tokio::test(start_paused = true)]
-    async fn a_cell_that_has_waited_long_tries_a_newcomer_before_it_sends_it_on() {
-        let mut progress = Advance::new();
-        progress.read(Reading { has_jobs: true, ..Reading::default() });
-        sleep(2 * STALL).await;
-        assert_eq!(progress.read(with_a_worker()), (Need::Starved, false));
-        sleep(2 * STALL).await;
-        assert_eq!(progress.read(with_a_worker()), (Need::Starved, true));
+    #[test]
+    fn a_cell_that_has_waited_long_tries_a_newcomer_before_it_sends_it_on() {
+        let mut progress = Advance::default();
+        progress.read(Duration::ZERO, Reading { has_jobs: true, ..Reading::default() });
+        assert_eq!(progress.read(2 * STALL, with_a_worker()), (Need::Starved, false));
+        assert_eq!(progress.read(4 * STALL, with_a_worker()), (Need::Starved, true));
     }
 
-    #[tokio::test(start_paused = true)]
-    async fn a_worker_that_was_late_does_not_begin_its_turn_again() {
-        let (mut progress, ended) = (Advance::new(), Reading { ended: 1, ..with_a_worker() });
-        assert_eq!(progress.read(with_a_worker()), (Need::Busy, false));
-        progress.read(Reading { ready: BTreeSet::new(), ..ended.clone() });
-        assert_eq!(progress.read(ended), (Need::Busy, true));
+    #[test]
+    fn a_worker_that_was_late_does_not_begin_its_turn_again() {
+        let (mut progress, ended) = (Advance::default(), Reading { ended: 1, ..with_a_worker() });
+        assert_eq!(progress.read(Duration::ZERO, with_a_worker()), (Need::Busy, false));
+        progress.read(Duration::ZERO, Reading { ready: BTreeSet::new(), ..ended.clone() });
+        assert_eq!(progress.read(Duration::ZERO, ended), (Need::Busy, true));
     }
 }

@@ -27,7 +27,7 @@ const NEGLIGIBLE_CORES: f64 = 2.0;
 
 /// All but `tenants` and `reserved` count usual cores.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct Demand {
+pub struct Demand {
     /// What it needs now.
     pub wanted: f64,
     /// Its load over the last minutes.
@@ -50,7 +50,7 @@ impl Demand {
 /// The cells that get no new tenant: those with no load to show, which have no leader, and those that are
 /// busier than the mean. Of the others the one with the fewest tenants is taken. So tenants that come
 /// together, before any of them has sent a batch, do not all get the same cell.
-pub(super) fn closed_to_newcomers(loads: &[Option<f64>]) -> Vec<u32> {
+pub fn closed_to_newcomers(loads: &[Option<f64>]) -> Vec<u32> {
     let led = Vec::from_iter(loads.iter().flatten());
     let most = led.iter().copied().sum::<f64>() / led.len() as f64 + NEGLIGIBLE_CORES;
     (0..)

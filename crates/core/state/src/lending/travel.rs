@@ -2,14 +2,13 @@
 //!
 //! A worker that is lent first finishes the chunks that it has. Then it is invited, and stays until the
 //! other cell has welcomed it, so one that cannot reach that coordinator loses little time. Its
-//! standing goes ahead of it, in a [`Pass`] on the gossip.
+//! standing goes ahead of it, in a [`Pass`] in a notice.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use shardproof_protocol::{Address, api::WorkerStatus};
 use shardproof_scheduler::Spare;
-use tokio::time::Instant;
 
 use super::plan::{CellLoad, Pass};
 use crate::core::Core;
@@ -34,7 +33,8 @@ enum Stage {
 }
 
 /// What the core must do for a worker's move.
-pub(super) enum Errand {
+#[allow(missing_docs, reason = "each names the call that it makes")]
+pub enum Errand {
     Drain(Address),
     Invite(Address, u32),
     Stay(Address),
@@ -42,6 +42,7 @@ pub(super) enum Errand {
 }
 
 impl Errand {
+    /// Does it.
     pub fn take(self, core: &mut Core) {
         match self {
             Self::Drain(worker) => core.fleet(|it| it.scheduler.leaving(worker, true)),
@@ -55,23 +56,29 @@ impl Errand {
 /// One term's comings and goings. Each entry has the time of its last change.
 #[derive(Default)]
 pub(super) struct Travel {
-    sent: BTreeMap<Address, (Pass, Stage, Instant)>,
-    left: Vec<(Pass, Instant)>,
+    now: Duration,
+    sent: BTreeMap<Address, (Pass, Stage, Duration)>,
+    left: Vec<(Pass, Duration)>,
     /// With the cell that each came from.
-    came: BTreeMap<Address, (u32, Instant)>,
+    came: BTreeMap<Address, (u32, Duration)>,
     /// With the cell that each did not go to.
-    refused: BTreeMap<Address, (u32, Instant)>,
+    refused: BTreeMap<Address, (u32, Duration)>,
     errands: Vec<Errand>,
     has_followed: bool,
 }
 
 impl Travel {
+    /// Sets the time of the calls that follow.
+    pub fn at(&mut self, now: Duration) {
+        self.now = now;
+    }
+
     /// Notes who is coming to the cell `own`. Returns the proven ones, with their ages.
-    pub fn expect(&mut self, own: u32, musters: &[Option<CellLoad>]) -> Vec<(Address, u64)> {
+    pub fn expect(&mut self, own: u32, loads: &[Option<CellLoad>]) -> Vec<(Address, u64)> {
         let mut proven = Vec::new();
-        for (from, cell_load) in (0..).zip(musters) {
+        for (from, cell_load) in (0..).zip(loads) {
             for pass in cell_load.iter().flat_map(|it| &it.passes).filter(|it| it.to == own) {
-                self.came.insert(pass.worker, (from, Instant::now()));
+                self.came.insert(pass.worker, (from, self.now));
                 proven.extend(pass.age.map(|age| (pass.worker, age)));
             }
         }
@@ -83,7 +90,7 @@ impl Travel {
         &mut self,
         connected: &[WorkerStatus],
         spares: &[Spare],
-        musters: &[Option<CellLoad>],
+        loads: &[Option<CellLoad>],
     ) {
         let here = BTreeSet::from_iter(connected.iter().map(|it| it.address));
         // A cell sync that failed in this term may have left moves that nothing else would end.
@@ -91,28 +98,28 @@ impl Travel {
             self.errands.extend(here.iter().copied().map(Errand::Stay));
         }
         let is_idle = BTreeMap::from_iter(spares.iter().map(|it| (it.address, it.is_idle)));
-        let is_led = |cell: u32| musters.get(cell as usize).is_some_and(Option::is_some);
-        self.left.retain(|(_, at)| at.elapsed() < LANDING);
-        self.came.retain(|worker, (_, at)| here.contains(worker) || at.elapsed() < STAY);
+        let is_led = |cell: u32| loads.get(cell as usize).is_some_and(Option::is_some);
+        self.left.retain(|(_, at)| self.now - *at < LANDING);
+        self.came.retain(|worker, (_, at)| here.contains(worker) || self.now - *at < STAY);
         // The cell's next leader may be within its reach.
         self.refused.retain(|worker, (to, at)| {
-            is_led(*to) && (here.contains(worker) || at.elapsed() < REFUSAL)
+            is_led(*to) && (here.contains(worker) || self.now - *at < REFUSAL)
         });
-        let (now, errands, mut gone) = (Instant::now(), &mut self.errands, Vec::new());
+        let (now, errands, mut gone) = (self.now, &mut self.errands, Vec::new());
         self.sent.retain(|&worker, (pass, stage, since)| {
             match (*stage, here.contains(&worker)) {
                 (Stage::Invited, false) => {
                     gone.push(worker);
                     self.left.push((Pass { has_left: true, ..*pass }, now));
                 }
-                (Stage::Invited, true) if since.elapsed() < INVITATION => return true,
+                (Stage::Invited, true) if self.now - *since < INVITATION => return true,
                 (Stage::Invited, true) => {
                     self.refused.insert(worker, (pass.to, now));
                     errands.push(Errand::Stay(worker));
                 }
                 // One that is no longer a spare is being drained for good.
                 (_, true) if is_led(pass.to) && is_idle.contains_key(&worker) => {
-                    if is_idle[&worker] || since.elapsed() >= DRAINING {
+                    if is_idle[&worker] || self.now - *since >= DRAINING {
                         (*stage, *since) = (Stage::Invited, now);
                         errands.push(Errand::Invite(worker, pass.to));
                     }
@@ -135,7 +142,7 @@ impl Travel {
         }
         let stage = if is_urgent || is_idle { Stage::Invited } else { Stage::Draining };
         let pass = Pass { worker: address, to, age, has_left: false };
-        self.sent.insert(address, (pass, stage, Instant::now()));
+        self.sent.insert(address, (pass, stage, self.now));
         self.errands.extend((!is_urgent).then_some(Errand::Drain(address)));
         self.errands.extend((stage == Stage::Invited).then_some(Errand::Invite(address, to)));
     }
@@ -153,7 +160,7 @@ impl Travel {
     }
 
     pub fn may_lend(&self, worker: Address) -> bool {
-        let is_new = self.came.get(&worker).is_some_and(|(_, at)| at.elapsed() < STAY);
+        let is_new = self.came.get(&worker).is_some_and(|(_, at)| self.now - *at < STAY);
         !self.is_sent(worker) && !is_new && !self.has_refused(worker)
     }
 
@@ -163,7 +170,7 @@ impl Travel {
 
     /// Whether it has lately stayed when it was invited.
     pub fn has_refused(&self, worker: Address) -> bool {
-        self.refused.get(&worker).is_some_and(|(_, at)| at.elapsed() < REFUSAL)
+        self.refused.get(&worker).is_some_and(|(_, at)| self.now - *at < REFUSAL)
     }
 
     pub fn has_ever_refused(&self, worker: Address) -> bool {
@@ -176,7 +183,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_liaison_that_starts_again_calls_off_the_moves_of_the_one_before() {
+    fn a_cell_sync_that_starts_again_calls_off_the_moves_of_the_one_before() {
         let mut core = Core::recover(0, <_>::default(), [0; 32], <_>::default(), [].into());
         let worker = Address([7; 20]);
         core.join(worker, <_>::default()).unwrap();
