@@ -1,4 +1,4 @@
-//! Every decision of a leader, with no sockets, disk, clock or async.
+//! Every decision of a leader, with no sockets, disk, clock or runtime.
 //!
 //! [`ledger`], [`proving`] and [`fleet`] are state machines, and [`core`] passes events among them.
 //! The last two drive the accountable core and the scheduler. [`records`] has what they store. The

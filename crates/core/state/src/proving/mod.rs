@@ -39,6 +39,7 @@ use self::{
     verdicts::Filing,
 };
 pub use self::{
+    audits::{Replayer, audit},
     places::{Places, chunk_keys, slice_source},
     runs::Acceptance,
     tasks::{Done, Task, Work},

@@ -2,12 +2,9 @@
 
 mod account;
 mod audit;
-mod court;
 mod doubt;
 mod early;
 mod inputs;
-mod replay;
-mod samples;
 
 use std::panic::AssertUnwindSafe;
 

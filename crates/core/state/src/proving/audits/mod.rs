@@ -7,6 +7,7 @@
 mod lost_slices;
 mod patience;
 mod replays;
+mod trials;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -14,6 +15,7 @@ use rand::RngExt;
 use shardproof_protocol::{Address, Id};
 use shardproof_writes::Write;
 
+pub use self::trials::{Replayer, audit};
 use self::{lost_slices::SliceWait, replays::Replays};
 use super::context::Context;
 use super::tasks::{Audit, Audited, Clearance, Lack, Sitting, Work};

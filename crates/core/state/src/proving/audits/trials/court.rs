@@ -10,9 +10,8 @@ use shardproof_accountable::{
 };
 use shardproof_protocol::Address;
 
-use super::file;
+use super::Replayer;
 use crate::{
-    Resources,
     proving::{
         Conviction, Places,
         tasks::{Audit, Compute, Lack, Slices},
@@ -20,8 +19,8 @@ use crate::{
     task_error::{KeyName, TaskError},
 };
 
-pub struct Court<'a> {
-    resources: &'a Resources,
+pub struct Court<'a, R> {
+    replayer: &'a R,
     places: Places,
     pub convicts: BTreeSet<Address>,
     pub convictions: Vec<Conviction>,
@@ -33,12 +32,12 @@ pub struct Court<'a> {
     is_overdue: bool,
 }
 
-impl<'a> Court<'a> {
-    pub fn new(resources: &'a Resources, places: Places, audit: &Audit) -> Self {
+impl<'a, R: Replayer> Court<'a, R> {
+    pub fn new(replayer: &'a R, places: Places, audit: &Audit) -> Self {
         let (convicts, is_overdue) = (audit.liars.clone(), audit.is_overdue);
         let untried = audit.sitting.as_ref().map(|it| it.untried.clone()).unwrap_or_default();
         let (convictions, lost, lost_keys) = Default::default();
-        Self { resources, places, convicts, convictions, untried, lost, lost_keys, is_overdue }
+        Self { replayer, places, convicts, convictions, untried, lost, lost_keys, is_overdue }
     }
 
     /// Holds a trial of these workers, if there is one to hold.
@@ -157,22 +156,22 @@ impl<'a> Court<'a> {
     }
 
     async fn compute(&mut self, compute: &Compute) -> Result<Result<Computed, Lack>, TaskError> {
-        match super::compute(compute, self.resources).await {
+        match self.replayer.replay(compute).await {
             Ok(outcome) => {
                 self.convicts.extend(outcome.lies.iter().map(|(verdict, _)| verdict.worker()));
-                self.convictions.extend(file(self.resources, &outcome.lies).await?);
+                self.convictions.extend(self.replayer.file(&outcome.lies).await?);
                 Ok(Ok(outcome.computed))
             }
-            Err(task_error) => {
-                let lack = match task_error {
+            Err(error) => {
+                let lack = match error {
                     TaskError::LostKey(key, _) | TaskError::Unreadable(Some(key), _) => {
                         Lack::Key(key)
                     }
                     TaskError::Lost(_) => Lack::Slice,
                     TaskError::Unreadable(None, _) if self.is_overdue => Lack::Slice,
-                    _ => return Err(task_error),
+                    _ => return Err(error),
                 };
-                tracing::error!("some answers cannot be replayed: {task_error}");
+                tracing::error!("some answers cannot be replayed: {error}");
                 match lack {
                     Lack::Key(key) => self.lost_keys.extend([key]),
                     Lack::Slice => self.lost.extend(compute.slices().map(|it| (it.chunk, it))),

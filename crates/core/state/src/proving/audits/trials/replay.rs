@@ -11,7 +11,7 @@ use std::{
 use shardproof_accountable::{Assignment, Computation, Journal, Line};
 use shardproof_prover::Query;
 
-use super::court::Court;
+use super::{Replayer, court::Court};
 use crate::{
     proving::tasks::{Audit, Audited, Clearance, LineName, Sitting},
     records::Replayed,
@@ -50,7 +50,7 @@ impl Survey {
 /// Replays all that is left if that is quick. If not, it replays one turn's worth, and none beside the trials.
 pub(super) async fn replay(
     task: &Audit,
-    court: &mut Court<'_>,
+    court: &mut Court<'_, impl Replayer>,
     lines: Vec<Line<'_>>,
     (assignment, queries, survey): (&Arc<Assignment>, &[Query], Survey),
 ) -> Result<Audited, TaskError> {

@@ -4,6 +4,8 @@
 //! A run that stays unsolved gets a *second receipt* once its trials have been held. That pays the
 //! lines which the first left unchecked, and which are cleared by then.
 
+mod drafting;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use shardproof_accountable::{self as accountable, Head};

@@ -11,7 +11,7 @@ use rand_chacha::ChaCha12Rng;
 use shardproof_accountable::{Assignment, Computation, Line};
 use shardproof_prover::Query;
 
-use super::court::Court;
+use super::{Replayer, court::Court};
 use crate::{
     proving::tasks::{Audit, Audited},
     task_error::TaskError,
@@ -24,7 +24,7 @@ const CHUNKS_PER_SAMPLE: usize = 8;
 /// A step is drawn as often as it is dear. If it cannot be replayed, another is drawn.
 pub(super) async fn sample(
     task: &Audit,
-    court: &mut Court<'_>,
+    court: &mut Court<'_, impl Replayer>,
     lines: Vec<Line<'_>>,
     assignment: &Arc<Assignment>,
     queries: &[Query],
