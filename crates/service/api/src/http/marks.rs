@@ -38,7 +38,7 @@ pub async fn exchange(State(api): State<Api>, call: Request, next: Next) -> Answ
         tokio::select! { () = leader.heard() => {}, () = leader.ended() => {} }
     }
     let mut response = next.run(call).await;
-    let token = leader.token().filter(|_| response.status().is_success());
+    let token = response.status().is_success().then(|| leader.token());
     // A service that does not know the caller's token is not the caller's.
     let service =
         service.filter(|_| needs_a_leader && response.status() != StatusCode::UNAUTHORIZED);

@@ -57,10 +57,8 @@ impl Intake {
         list.sort_by_cached_key(|(tenant, it)| self.calculators.kept.idleness(tenant, it.digest));
         list.truncate(KEPT);
         let draft = Some((leader.epoch, folders(&list)));
-        if *posted != draft
-            && let Some(term) = leader.resources.archive.term()
-        {
-            term.post(NOTICE, encode(&list)).await.map_err(store_error)?;
+        if *posted != draft {
+            leader.log.post(NOTICE, encode(&list)).await.map_err(store_error)?;
             *posted = draft;
         }
         Ok(())

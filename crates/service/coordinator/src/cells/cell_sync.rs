@@ -38,7 +38,7 @@ impl Cells {
     pub(super) async fn liaise(&self, node: &Node) -> ! {
         loop {
             let leader = &node.elected().await;
-            let term = leader.resources.archive.term().expect("a leader has a term");
+            let term = &*leader.log;
             let (began, (history, status)) = (Instant::now(), <_>::default());
             let cell_sync = CellSync { cells: self, node, leader, term, began, history, status };
             let work = async {

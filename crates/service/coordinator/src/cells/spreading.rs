@@ -121,8 +121,7 @@ async fn take_a_bid(led: &[&Node], known: &mut BTreeMap<u32, Vec<u8>>) {
     }
     if let Some((node, heir)) = chosen
         && let Ok(leader) = node.leader()
-        && let Some(term) = leader.resources.archive.term()
-        && let Ok(Ok(())) = timeout(4 * PERIOD, term.post(HEIR, heir.into())).await
+        && let Ok(Ok(())) = timeout(4 * PERIOD, leader.log.post(HEIR, heir.into())).await
     {
         // The bidder may bid once more before it wins, and that bid must not count if the cell returns.
         known.remove(&node.cell());
@@ -160,7 +159,7 @@ mod tests {
                 advertise,
                 standing: (Machine::AMPLE, Duration::ZERO),
             };
-            leader.resources.archive.term().unwrap().post(BID, encode(&bid)).await.unwrap();
+            leader.log.post(BID, encode(&bid)).await.unwrap();
             // It counts as two cells, so the bid is fair.
             take_a_bid(&[&node, &node], &mut known).await;
             let has_won = node.metadata.notice(HEIR).await.unwrap() == bid.advertise.as_bytes();

@@ -140,7 +140,7 @@ impl LeaderHandle for Leading {
     }
 
     fn token(&self) -> Option<String> {
-        self.leader.token()
+        Some(self.leader.token())
     }
 
     fn spares_bucket(&self) -> bool {

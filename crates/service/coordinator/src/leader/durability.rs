@@ -141,8 +141,8 @@ impl<'a, T> Committed<'a, T> {
         keys: Keys,
         leave_out: impl FnOnce(&mut T, &[String]),
     ) -> Result<Marked<T>> {
-        let (mut answer, term) = (self.answer?, self.leader.resources.archive.term());
-        leave_out(&mut answer, &term.map(|term| term.unmarked(keys)).unwrap_or_default());
+        let mut answer = self.answer?;
+        leave_out(&mut answer, &self.leader.log.unmarked(keys));
         Ok(Marked(answer))
     }
 }
@@ -189,14 +189,13 @@ impl Leader {
     }
 
     /// Waits in one of the term's ways.
-    async fn await_mark<'a, T: Default, F: Future<Output = std::result::Result<T, Error>>>(
+    async fn await_mark<'a, T, F: Future<Output = std::result::Result<T, Error>>>(
         &'a self,
         wait: impl FnOnce(&'a DurableLog) -> F,
     ) -> Result<T> {
-        let Some(term) = self.resources.archive.term() else { return Ok(T::default()) };
         tokio::select! {
             biased;
-            marked = async { self.heard().await; wait(term).await } => marked.map_err(unavailable),
+            marked = async { self.heard().await; wait(&self.log).await } => marked.map_err(unavailable),
             () = self.ended() => Err(term_over()),
         }
     }

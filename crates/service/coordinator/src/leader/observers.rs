@@ -21,27 +21,25 @@ impl Leader {
     /// The service of this cell. It is `None` while an earlier version leads cell 0.
     pub fn service(&self) -> Option<Service> {
         match self.resources.cell {
-            0 => Some(self.resources.archive.term()?.service()),
+            0 => Some(self.log.service()),
             _ => *self.resources.service.borrow(),
         }
     }
 
     /// What a worker or a client is to remember, and show when it returns.
-    pub fn token(&self) -> Option<String> {
-        let first = self.resources.archive.term()?.token(&self.resources.secret());
-        Some(self.service().iter().fold(first, |first, it| it.sign(&first, &self.resources.name)))
+    pub fn token(&self) -> String {
+        let first = self.log.token(&self.resources.secret());
+        self.service().iter().fold(first, |first, it| it.sign(&first, &self.resources.name))
     }
 
     /// Fails, and soon ends the term, if the token shows that the stores were put back, or that the
     /// service was founded again.
     pub async fn hear(&self, token: &str, worker: Option<Address>) -> Result<()> {
-        if let Some(term) = self.resources.archive.term() {
-            term.hear(token, &self.resources.secret()).await.map_err(unavailable)?;
-            if let Some(service) = self.service() {
-                // Format 9 knew no other name than the receipt key.
-                let names = [self.resources.name, self.resources.identity.secret()];
-                term.hear_of_others(token, &service, &names).await.map_err(unavailable)?;
-            }
+        self.log.hear(token, &self.resources.secret()).await.map_err(unavailable)?;
+        if let Some(service) = self.service() {
+            // Format 9 knew no other name than the receipt key.
+            let names = [self.resources.name, self.resources.identity.secret()];
+            self.log.hear_of_others(token, &service, &names).await.map_err(unavailable)?;
         }
         self.awaited.send_if_modified(|awaited| {
             awaited.as_mut().zip(worker).is_some_and(|(awaited, worker)| awaited.remove(&worker))

@@ -1,19 +1,19 @@
 //! A real driver, over a store that keeps nothing.
 
 use std::future::pending;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use shardproof_protocol::Identity;
-use shardproof_store::{Blobs, Error, Term, Write};
+use shardproof_store::{Blobs, Error, HighWaterMark, Term, Write};
 use shardproof_system::KeyFile;
 
 use super::*;
 use crate::Policy;
 
-enum Store {
-    Stalled,
-    Prompt,
+#[derive(Default)]
+struct Store {
+    is_stalled: AtomicBool,
 }
 
 #[async_trait::async_trait]
@@ -23,9 +23,9 @@ impl Term for Store {
     }
 
     async fn commit(&self, _: Vec<Write>) -> std::result::Result<(), Error> {
-        match self {
-            Self::Stalled => pending().await,
-            Self::Prompt => Ok(()),
+        match self.is_stalled.load(Relaxed) {
+            true => pending().await,
+            false => Ok(()),
         }
     }
 
@@ -40,21 +40,25 @@ impl Term for Store {
     async fn resign(&self) {}
 }
 
-async fn leader_over(store: Store) -> Leader {
-    let resources = Resources::new(Blobs::in_memory(), Blobs::in_memory(), Identity::generate());
-    let driver = Driver::recover(Vec::new(), resources.clone(), Policy::default()).await.unwrap();
-    let (inbox, calls) = mpsc::channel(8);
-    tokio::spawn(driver.run(Arc::new(store), calls));
-    Leader::new(inbox, resources, 1)
+pub(crate) async fn log(term: Arc<dyn Term>, blobs: Blobs) -> Arc<DurableLog> {
+    let seen = HighWaterMark::default().founding(true);
+    DurableLog::open(term, blobs, crate::worth, 0, seen).await.unwrap().0
 }
 
-pub(crate) async fn leader() -> Leader {
-    leader_over(Store::Prompt).await
+/// A leader whose store has stalled, and the calls that it makes.
+async fn leader() -> (Leader, mpsc::Receiver<Posted>) {
+    let resources = Resources::new(Blobs::in_memory(), Blobs::in_memory(), Identity::generate());
+    let (store, (inbox, calls)) = (Arc::new(Store::default()), mpsc::channel(8));
+    let log = log(store.clone(), resources.blobs.clone()).await;
+    store.is_stalled.store(true, Relaxed);
+    (Leader::new(inbox, resources, log), calls)
 }
 
 #[tokio::test(start_paused = true)]
 async fn callers_who_hang_up_cannot_pile_up_writes() {
-    let (leader, taken) = (leader_over(Store::Stalled).await, Arc::new(AtomicUsize::new(0)));
+    let ((leader, calls), taken) = (leader().await, Arc::new(AtomicUsize::new(0)));
+    let driver = Driver::recover(Vec::new(), leader.resources.clone(), Policy::default()).await;
+    tokio::spawn(driver.unwrap().run(leader.log.clone(), calls));
     for _ in 0..3 * CALLS_AT_ONCE {
         let taken = taken.clone();
         let skip = leader
@@ -66,9 +70,7 @@ async fn callers_who_hang_up_cannot_pile_up_writes() {
 
 #[tokio::test(start_paused = true)]
 async fn a_core_that_takes_no_calls_has_no_pulse() {
-    let resources = Resources::new(Blobs::in_memory(), Blobs::in_memory(), Identity::generate());
-    let (inbox, _untaken) = mpsc::channel(8);
-    let leader = Leader::new(inbox, resources, 1);
+    let (leader, _untaken) = leader().await;
     tokio::time::sleep(STALL).await;
     assert!(leader.check_heartbeat().await.unwrap_err().message.contains("stalled"));
 }

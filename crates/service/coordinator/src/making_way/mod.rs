@@ -70,7 +70,7 @@ pub(crate) async fn take_part(node: &Node, advertise: &str) -> Infallible {
             leader = node.elected() => leader,
             never = answer(&**metadata, vitals, advertise, |it| gauges::standby(node, it)) => return never,
         };
-        let term = leader.resources.archive.term().expect("a leader has a term");
+        let term = &*leader.log;
         let is_unreached = watch::Sender::new(false);
         let make_way = async {
             let plights = gauges::plights(node, &leader, &is_unreached);
