@@ -3,7 +3,8 @@
 
 use libfuzzer_sys::fuzz_target;
 use shardproof_fuzz::{BINDING, worker};
-use shardproof_protocol::{Admission, Login, Promised, SignedNote, SignedReceipt, Tally};
+use shardproof_pay::{Promised, Tally};
+use shardproof_protocol::{Admission, Login, SignedNote, SignedReceipt};
 use shardproof_verifier::{format_public, parse_public};
 
 fuzz_target!(|bytes: &[u8]| {

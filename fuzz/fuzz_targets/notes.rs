@@ -5,7 +5,8 @@ use libfuzzer_sys::fuzz_target;
 use prost::Message;
 use shardproof_fuzz::{split, worker};
 use shardproof_protocol::wire::pb::{Cursor, Mail};
-use shardproof_protocol::{Promised, SignedNote};
+use shardproof_pay::{Promised};
+use shardproof_protocol::{SignedNote};
 
 #[allow(dead_code, reason = "only the file is fuzzed")]
 #[path = "../../crates/service/worker/src"]

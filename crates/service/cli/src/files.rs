@@ -14,8 +14,9 @@ use serde::Deserialize;
 use serde::de::{DeserializeOwned, Error as _};
 use serde_json::Value;
 use shardproof_calculator::Calculator;
+use shardproof_pay::Settled;
 use shardproof_protocol::{
-    Settled, SignedNote,
+    SignedNote,
     api::{NumberedReceipt, VerdictSummary},
 };
 use shardproof_store::without_value;

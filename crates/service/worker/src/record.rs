@@ -11,6 +11,7 @@ use std::mem::take;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
+use shardproof_pay::{AcceptedAt, Awaited};
 use shardproof_protocol::api::MAX_CELLS;
 use shardproof_protocol::wire::pb::{Cursor, Inquiry, Mail};
 use shardproof_protocol::{Id, Note, Says, SignedNote};
@@ -26,10 +27,6 @@ const PLACE_FILE: &str = "earnings-place";
 const TAIL_BYTES: u64 = 1 << 20;
 /// The runs that have accepted answers and no payslip. Each new session asks whether they are lost.
 const AWAITED_FILE: &str = "earnings-awaited";
-/// Beyond so many, the oldest is no longer asked about.
-const MOST_AWAITED: usize = 16_384;
-/// The same for those that were said to be closed, which only another restore can bring back.
-const MOST_CLOSED: usize = 1024;
 /// A run's first note comes within a second of its first record, so older runs will get none.
 const MOST_UNNOTED: usize = 16;
 /// After a restore, notes are looked for in so much of the record's end. That has about as many runs.
@@ -99,8 +96,7 @@ pub(crate) struct Record {
     cell: u32,
     /// The latest runs that it has answered for there, and has had no note of.
     unnoted: VecDeque<Id>,
-    /// The latest time at which a leader, by its own clock, accepted answers of each awaited run.
-    accepted_at: BTreeMap<Id, u64>,
+    accepted_at: AcceptedAt,
     /// The awaited runs whose times are still only in the file.
     unread: BTreeSet<Id>,
     writer: Writer,
@@ -109,8 +105,7 @@ pub(crate) struct Record {
 #[derive(Default)]
 struct Account {
     place: Cursor,
-    /// Oldest first, each with the history in which it was said to be closed.
-    awaited: VecDeque<(Id, Option<Id>)>,
+    awaited: Awaited,
     /// To its open sessions, for the runs that they must ask about as well.
     unasked: Option<broadcast::Sender<Id>>,
 }
@@ -124,13 +119,6 @@ pub(crate) struct Inquiries {
 
 fn notes(entries: Vec<Entry>) -> impl Iterator<Item = Note> {
     entries.into_iter().filter_map(|it| if let Entry::Note(it) = it { Some(it.note) } else { None })
-}
-
-fn note_acceptance(latest: &mut BTreeMap<Id, u64>, Note { job, says, terms, .. }: &Note) {
-    if let (Says::Accepted(_), Some(terms)) = (says, terms) {
-        let at = latest.entry(job.run).or_default();
-        *at = terms.stamp.at.max(*at);
-    }
 }
 
 impl Record {
@@ -152,8 +140,7 @@ impl Record {
             (cell, Account { place, awaited, unasked: None })
         };
         let accounts: BTreeMap<_, _> = (0..MAX_CELLS).map(account).collect();
-        let awaited = accounts.values().flat_map(|it| &it.awaited);
-        let unread = awaited.filter(|it| it.1.is_none()).map(|it| it.0).collect();
+        let unread = accounts.values().flat_map(|it| it.awaited.open()).collect();
         let (writer, (answered, cell, unnoted, accepted_at)) =
             (Writer::new(path.clone()), Default::default());
         let record = Self { path, accounts, answered, cell, unnoted, accepted_at, unread, writer };
@@ -178,9 +165,8 @@ impl Record {
     pub fn joined(&mut self, cell: u32) {
         let left = std::mem::replace(&mut self.cell, cell);
         if left != cell && !self.unnoted.is_empty() {
-            let (mut runs, awaited) = (take(&mut self.unnoted), &mut self.account(left).awaited);
-            runs.retain(|run| awaited.iter().all(|it| it.0 != *run));
-            awaited.extend(runs.into_iter().map(|run| (run, None)));
+            let runs = take(&mut self.unnoted);
+            self.account(left).awaited.expect(runs);
             self.save(&of_cell(AWAITED_FILE, left), &self.accounts[&left].awaited);
         }
     }
@@ -188,24 +174,24 @@ impl Record {
     /// The worker's place in that cell's feed of receipts, and the runs whose payslips it awaits.
     pub fn place(&mut self, cell: u32) -> Cursor {
         let Account { place, awaited, .. } = self.account(cell);
-        let open = awaited.iter().filter(|it| it.1.is_none()).map(|it| Cursor::name(it.0));
+        let open = awaited.open().map(Cursor::name);
         Cursor { awaited: open.take(Cursor::MOST_AWAITED).collect(), ..place.clone() }
     }
 
     /// What to ask that cell's new leader, the latest run first.
     pub fn inquiries(&mut self, cell: u32) -> Inquiries {
-        let inquiry = |(run, history): &(Id, Option<Id>)| Inquiry {
+        let inquiry = |(run, history): (Id, Option<Id>)| Inquiry {
             run: run.0.to_vec(),
             history: history.map(|it| it.0.to_vec()).unwrap_or_default(),
         };
         let Account { awaited, unasked, .. } = self.account(cell);
-        let later = unasked.get_or_insert_with(|| broadcast::Sender::new(MOST_AWAITED)).clone();
-        Inquiries { first: awaited.iter().rev().map(inquiry).collect(), later }
+        let later = unasked.get_or_insert_with(|| broadcast::Sender::new(Awaited::MOST)).clone();
+        Inquiries { first: awaited.latest_first().map(inquiry).collect(), later }
     }
 
     /// The cells that have accepted answers for a run, and have neither paid for it nor closed it.
     pub fn debtors(&self) -> Vec<u32> {
-        let owes = |account: &Account| account.awaited.iter().any(|(_, closed)| closed.is_none());
+        let owes = |account: &Account| account.awaited.open().next().is_some();
         self.accounts.iter().filter(|(_, it)| owes(it)).map(|(&cell, _)| cell).collect()
     }
 
@@ -263,10 +249,7 @@ impl Record {
             (Vec::from_iter(all.filter(|it| is_later(&it.says))), BTreeSet::new());
         later.retain(|it| runs.insert(it.job.run));
         let Account { awaited, unasked, .. } = self.account(cell);
-        awaited.retain(|it| !runs.contains(&it.0));
-        // If there are too many, the oldest of these go, and no run that has no payslip.
-        for run in later.iter().rev().take(MOST_AWAITED).map(|it| it.job.run) {
-            awaited.push_front((run, None));
+        for run in awaited.reopen(later.iter().map(|it| it.job.run).collect()) {
             unasked.iter().for_each(|to| _ = to.send(run));
         }
         runs.into_iter().collect()
@@ -276,41 +259,18 @@ impl Record {
     fn read_acceptances(&mut self) {
         let runs = take(&mut self.unread);
         let all = notes(read_record(&self.path, PAYSLIP_BYTES).unwrap_or_default());
-        all.filter(|it| runs.contains(&it.job.run))
-            .for_each(|it| note_acceptance(&mut self.accepted_at, &it));
+        all.filter(|it| runs.contains(&it.job.run)).for_each(|it| self.accepted_at.note(&it));
     }
 
     fn track<'a>(&mut self, cell: u32, notes: impl Iterator<Item = &'a Note>, history: Option<Id>) {
         let Account { awaited, unasked, .. } = self.accounts.entry(cell).or_default();
-        for note @ Note { job, says, .. } in notes {
-            note_acceptance(&mut self.accepted_at, note);
+        for note @ Note { job, .. } in notes {
             self.unnoted.retain(|run| *run != job.run);
-            match (says, awaited.iter().position(|it| it.0 == job.run)) {
-                (Says::Accepted(_), None) => awaited.push_back((job.run, None)),
-                (Says::Accepted(_), Some(at)) => awaited[at].1 = None,
-                // It covers only earlier answers, so this leader's clock must first catch up.
-                (Says::Closed(it), Some(_))
-                    if self.accepted_at.get(&job.run) >= Some(&it.stamp.at) =>
-                {
-                    unasked.iter().for_each(|to| _ = to.send(job.run));
-                }
-                (Says::Closed(_), Some(at)) => {
-                    awaited[at].1 = history;
-                    self.accepted_at.remove(&job.run);
-                }
-                (Says::Payslip(_), Some(at)) => {
-                    awaited.remove(at);
-                    self.accepted_at.remove(&job.run);
-                }
-                (_, None) => {}
+            if awaited.hear(note, history, &mut self.accepted_at) {
+                unasked.iter().for_each(|to| _ = to.send(job.run));
             }
         }
-        let mut closed = awaited.iter().filter(|it| it.1.is_some()).count();
-        awaited.retain(|it| {
-            closed -= usize::from(it.1.is_some());
-            it.1.is_none() || closed < MOST_CLOSED
-        });
-        awaited.drain(..awaited.len().saturating_sub(MOST_AWAITED));
+        awaited.trim();
     }
 
     fn save_place(&self, cell: u32) {
@@ -421,7 +381,7 @@ mod tests {
             signed.note.job.run = Id(run.to_le_bytes());
             serde_json::to_string(&Entry::Note(signed)).unwrap() + "\n"
         };
-        let lines = String::from_iter((0..MOST_AWAITED as u128).map(line));
+        let lines = String::from_iter((0..Awaited::MOST as u128).map(line));
         fs::write(dir.path().join(RECORD_FILE), lines).unwrap();
         let mut record = Record::open(dir.path());
         record.add(0, mail(Says::Accepted(Vec::new()), 50));

@@ -3,7 +3,8 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use serde::Serialize;
-use shardproof_protocol::{Accepted, Address, Id, Identity, Promised, Shortfall, api::Credit};
+use shardproof_pay::{Promised, Shortfall};
+use shardproof_protocol::{Accepted, Address, Id, Identity, api::Credit};
 use shardproof_system::KeyFile;
 use shardproof_worker::{Answered, Entry, IDENTITY_FILE, RECORD_FILE, read_record};
 

@@ -16,7 +16,8 @@ use shardproof_digest::Digest;
 use shardproof_lab::cluster::credentials::RECEIPT_KEY;
 use shardproof_lab::operator::{await_workers, is_ready};
 use shardproof_lab::process::Process;
-use shardproof_protocol::{Identity, Tally};
+use shardproof_pay::Tally;
+use shardproof_protocol::Identity;
 use shardproof_store::{Envelope, StoreConfig};
 use shardproof_system::KeyFile;
 

@@ -9,10 +9,10 @@ use shardproof_client::NumberedReceipt;
 use shardproof_lab::cluster::Role;
 use shardproof_lab::cluster::credentials::RECEIPT_KEY;
 use shardproof_lab::operator::await_workers;
+use shardproof_pay::Promised;
 use shardproof_protocol::api::{Credit, Receipt, VerdictSummary};
 use shardproof_protocol::{
-    Accepted, Address, Id, Identity, JobName, Note, Payslip, Promised, Says, SignedNote,
-    SignedReceipt,
+    Accepted, Address, Id, Identity, JobName, Note, Payslip, Says, SignedNote, SignedReceipt,
 };
 use shardproof_system::KeyFile;
 use shardproof_worker::{Entry, RECORD_FILE, read_record};

@@ -3,7 +3,8 @@
 use std::cell::Cell;
 
 use shardproof_coordinator::time::{MILLISECOND, SECOND};
-use shardproof_protocol::{Payslip, Promised};
+use shardproof_pay::Promised;
+use shardproof_protocol::Payslip;
 
 use crate::{
     service::{Service, truth},

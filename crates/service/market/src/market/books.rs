@@ -22,8 +22,9 @@ use redb::{
 };
 use serde::Serialize;
 use shardproof_digest::Digest;
+use shardproof_pay::{Settled, Tally};
 use shardproof_protocol::api::{NumberedReceipt, ReceiptCursor};
-use shardproof_protocol::{Address, Id, Settled, Tally};
+use shardproof_protocol::{Address, Id};
 use shardproof_system::files::{self, PUBLIC};
 
 use super::locked;

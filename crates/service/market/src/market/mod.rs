@@ -18,7 +18,8 @@ use std::time::Duration;
 use alloy_primitives::U256;
 use anyhow::{Context, Result, ensure};
 use shardproof_client::Client;
-use shardproof_protocol::{Address, Id, Identity, Settled};
+use shardproof_pay::Settled;
+use shardproof_protocol::{Address, Id, Identity};
 use shardproof_relay::Confirmations;
 use tokio::net::TcpListener;
 

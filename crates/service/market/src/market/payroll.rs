@@ -5,8 +5,9 @@ use std::convert::Infallible;
 
 use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
+use shardproof_pay::Tally;
+use shardproof_protocol::Address;
 use shardproof_protocol::api::{ErrorCode, MAX_CELLS};
-use shardproof_protocol::{Address, Tally};
 
 use super::{Config, Market, View, locked, prices::Prices};
 use crate::duty::repeat;

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::Result;
-use shardproof_protocol::Tally;
+use shardproof_pay::Tally;
 use shardproof_protocol::api::{JobState, PublishedProof, WorkerState};
 use shardproof_verifier::{Proof, parse_public, verify};
 

@@ -3,8 +3,9 @@
 use alloy_primitives::B256;
 use anyhow::{Context, Result};
 use redb::{ReadableTable, TableDefinition as Table, WriteTransaction};
+use shardproof_pay::RunAccount;
 
-use super::entries::{ENTRIES, Entries, Entry};
+use super::entries::{ENTRIES, Entries};
 use super::{Books, PLACES, POSTED_PRICES, SHEETS, recovery};
 use crate::market::prices::{Prices, Row};
 
@@ -71,7 +72,7 @@ impl Books {
     pub(in crate::market) fn last_began(&self) -> Result<Option<u64>> {
         let mut last = None;
         for row in self.read()?.open_table(ENTRIES)?.iter()? {
-            last = last.max(serde_json::from_slice::<Entry>(row?.1.value())?.began);
+            last = last.max(serde_json::from_slice::<RunAccount>(row?.1.value())?.began);
         }
         Ok(last)
     }
@@ -103,7 +104,7 @@ fn reprice(change: &WriteTransaction, root: B256, prices: &Prices) -> Result<()>
             format!("the last post lacks the price of run {run}: put back a later backup of --dir")
         })?;
         if price != entry.price {
-            entries.put(run, &Entry { price, ..entry })?;
+            entries.put(run, &RunAccount { price, ..entry })?;
         }
     }
     Ok(())

@@ -9,9 +9,10 @@ use anyhow::Result;
 use redb::{ReadableTable, TableDefinition as Table, WriteTransaction};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-use shardproof_protocol::{Address, Id, Note, Says, Settled};
+use shardproof_pay::Settled;
+use shardproof_protocol::{Address, Id, Note, Says};
 
-use super::entries::{ENTRIES, Entries, Entry};
+use super::entries::{ENTRIES, Entries, find};
 use super::pricing::{IN_FORCE, in_force};
 use super::{Books, RUNS};
 
@@ -48,7 +49,7 @@ impl Books {
         let (books, mut counted) = (self.read()?, BTreeMap::new());
         let (read, entries) = (books.open_table(RUNS)?, books.open_table(ENTRIES)?);
         for &run in runs {
-            let entry = Entry::find(&entries, run)?;
+            let entry = find(&entries, run)?;
             let cost = entry.cost(worker).or(entry.receipt.map(|_| 0));
             if cost.is_some() || entry.is_paid || read.get(run.0)?.is_some() {
                 counted.insert(run, cost.filter(|_| !entry.is_paid));

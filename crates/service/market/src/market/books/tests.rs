@@ -406,6 +406,11 @@ fn a_second_receipt_does_not_pay_what_an_earlier_versions_claim_has_paid() {
         let claim = Settled { worker, run, cost: 6, receipt, missing, ..Settled::default() };
         books.set_off(&[].into(), std::slice::from_ref(&claim)).unwrap();
         assert_eq!(count(&books, 0.into(), &page(1, 0.into(), &[1]), 1).unwrap(), owed);
+        let mut tally = Tally::new(Identity::from_seed([1; 32]).address());
+        tally.add_settled(&claim);
+        tally.add(&page(1, 0.into(), &[1])[0]).unwrap();
+        let earned = tally.unproved_cost[&WORKER].iter().filter(|it| it.0.is_earned());
+        assert_eq!(earned.map(|it| it.1).sum::<u64>(), owed);
         books.set_off(&[].into(), &[claim]).unwrap();
         assert_eq!(books.earned_by(WORKER).unwrap(), U256::from(owed));
     }

@@ -6,9 +6,11 @@ use std::fs;
 use alloy_primitives::{B256, U256};
 use anyhow::Result;
 use redb::{ReadableTable, ReadableTableMetadata, TableDefinition as Table};
-use shardproof_protocol::{Id, Settled, api::NumberedReceipt};
+use shardproof_pay::RunAccount;
+use shardproof_pay::Settled;
+use shardproof_protocol::{Id, api::NumberedReceipt};
 
-use super::entries::{Entries, Entry};
+use super::entries::{Entries, dues};
 use super::old_prices::{blend, infer};
 use super::pricing::{numbered, put_in_force};
 use super::{Books, EARNED, FILES, PLACES, POSTED_PRICES, SHEETS};
@@ -20,7 +22,7 @@ pub(super) const UNPOSTED: Table<(u32, u64), ()> = Table::new("unposted");
 const AGREED_AT: Table<(), u64> = Table::new("agreed at");
 
 /// The entries of the runs that one file has the first receipts of, at a price of 1.
-type Page = BTreeMap<Id, Entry>;
+type Page = BTreeMap<Id, RunAccount>;
 
 impl Books {
     /// Gives books their first list: the price that each receipt so far was counted at, and `price`
@@ -70,7 +72,7 @@ impl Books {
                 change.delete_table(EARNED)?;
                 let mut entries = Entries::open(&change)?;
                 for (run, entry) in pages.drain(..).flatten() {
-                    entries.put(run, &Entry { price: last_price, ..entry })?;
+                    entries.put(run, &RunAccount { price: last_price, ..entry })?;
                 }
                 Some(Vec::new())
             } else {
@@ -108,7 +110,7 @@ impl Books {
         }
         let is_staked = |it: &(_, _)| staked.is_empty() || staked.contains(&it.0);
         let sum = blend(sums.clone().into_iter().filter(is_staked));
-        let cost = |page: &Page| blend(page.values().flat_map(Entry::dues).filter(is_staked));
+        let cost = |page: &Page| blend(page.values().flat_map(dues).filter(is_staked));
         let whole = Vec::from_iter(pages.iter().map(cost));
         for (run, entry) in pages.iter_mut().flatten() {
             entry.is_paid = paid.contains(run);
@@ -124,8 +126,9 @@ impl Books {
         let page = |number| {
             let all: Vec<NumberedReceipt> =
                 serde_json::from_slice(&fs::read(self.file(number)).ok()?).ok()?;
-            let all =
-                all.iter().map(|it| (it.receipt.receipt.run, Entry::default().counting(it, 1)));
+            let all = all
+                .iter()
+                .map(|it| (it.receipt.receipt.run, RunAccount::default().counting(it, 1)));
             Some(all.filter(|it| seen.insert(it.0)).collect())
         };
         (0..files).filter_map(page).collect()
@@ -134,7 +137,7 @@ impl Books {
 
 fn sums_of(pages: &[Page], price: u128) -> Earned {
     let (mut costs, entries) = (Earned::new(), pages.iter().flat_map(Page::values));
-    for (worker, cost) in entries.flat_map(Entry::dues).filter(|it| !it.1.is_zero()) {
+    for (worker, cost) in entries.flat_map(dues).filter(|it| !it.1.is_zero()) {
         *costs.entry(worker).or_default() += cost * U256::from(price);
     }
     costs

@@ -4,9 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Serialize;
 use shardproof_digest::Digest;
+use shardproof_protocol::api::{Credit, NumberedReceipt, Receipt};
+use shardproof_protocol::{Address, Id};
 
-use crate::api::{Credit, NumberedReceipt, Receipt};
-use crate::{Address, Id, Payslip, Settled};
+use crate::{RunAccount, Settled};
 
 /// For each worker and kind of credit, a sum over its lines.
 type Sums = BTreeMap<Address, BTreeMap<Credit, u64>>;
@@ -33,7 +34,7 @@ pub struct Tally {
     /// By run and worker, the cost that was not counted, since a claim has paid for it.
     pub settled: BTreeMap<Id, BTreeMap<Address, u64>>,
     #[serde(skip)]
-    claims: BTreeMap<(Address, Id), BTreeSet<Settled>>,
+    claimed: BTreeMap<Id, RunAccount>,
     /// How far each cell's chain has been followed.
     pub cells: BTreeMap<u32, Followed>,
     /// Where a chain starts of which no receipt has come yet.
@@ -176,7 +177,7 @@ impl Tally {
 
     /// Notes a claim that was paid, so that a later receipt does not pay for the same run again.
     pub fn add_settled(&mut self, claim: &Settled) {
-        self.claims.entry((claim.worker, claim.run)).or_default().insert(claim.clone());
+        self.claimed.entry(claim.run).or_default().claims.insert(claim.clone());
     }
 
     /// A bad receipt changes nothing.
@@ -210,24 +211,13 @@ impl Tally {
             return Ok(());
         }
         self.runs.insert(receipt.run);
+        let mut advances = self.advances(entry);
         let (rows, costs) = match receipt.proved {
             true => (&mut self.proved, &mut self.proved_cost),
             false => (&mut self.unproved, &mut self.unproved_cost),
         };
         for account in &receipt.workers {
-            let claims = self.claims.remove(&(account.worker, receipt.run));
-            let mut advance = claims.map_or(0, |claims| {
-                let earned = receipt.earned(account.worker);
-                earned - Settled::rest(earned, &claims)
-            });
-            // A restore has lost the run's second receipt, and this one may earn the same lines.
-            if let Some(claims) =
-                self.claims.get(&(account.worker, Receipt::second_of(receipt.run)))
-            {
-                let paid = Settled::total(claims.iter().filter(|it| it.in_full));
-                let again = paid.saturating_sub(Payslip::of(receipt, account.worker).unchecked());
-                advance = advance.saturating_add(again);
-            }
+            let mut advance = advances.remove(&account.worker).unwrap_or(0);
             for line in &account.lines {
                 let cost = receipt.cost(line.barrier);
                 let set_off = if line.credit.is_earned() { cost.min(advance) } else { 0 };
@@ -249,6 +239,20 @@ impl Tally {
             }
         }
         Ok(())
+    }
+
+    /// How much of what this new receipt credits each worker has had by claims.
+    fn advances(&mut self, entry: &NumberedReceipt) -> BTreeMap<Address, u64> {
+        let run = entry.receipt.receipt.run;
+        let lost_second = self.claimed.get(&Receipt::second_of(run));
+        let lost_second =
+            lost_second.and_then(RunAccount::paid_without_receipt).unwrap_or_default();
+        if lost_second.is_empty() && !self.claimed.contains_key(&run) {
+            return BTreeMap::new();
+        }
+        let account = RunAccount { lost_second, ..self.claimed.remove(&run).unwrap_or_default() };
+        let account = account.counting(entry, 0);
+        account.dues().map(|(it, due)| (it, account.cost(it).unwrap_or(0) - due)).collect()
     }
 
     /// How far this cell's chain has been followed.
@@ -290,8 +294,8 @@ fn check_credits(receipt: &Receipt) -> Result<(), BadReceipt> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::api::{ReceiptLine, WorkerReceipt};
-    use crate::{Identity, SignedReceipt};
+    use shardproof_protocol::api::{ReceiptLine, WorkerReceipt};
+    use shardproof_protocol::{Identity, SignedReceipt};
 
     const WORKER: Address = Address([7; 20]);
 

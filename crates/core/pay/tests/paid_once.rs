@@ -4,10 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use shardproof_laws::for_all;
 use shardproof_laws::proptest::{collection::vec, prelude::*};
+use shardproof_pay::{Measure, Promised, Reconciliation, Settled, Tally};
 use shardproof_protocol::api::{Credit, NumberedReceipt, Receipt, ReceiptLine, WorkerReceipt};
 use shardproof_protocol::{
-    Accepted, Address, Closed, Id, Identity, JobName, Measure, Note, Payslip, Promised,
-    Reconciliation, Says, Settled, SignedReceipt, Stamp, Tally, Terms,
+    Accepted, Address, Closed, Id, Identity, JobName, Note, Payslip, Says, SignedReceipt, Stamp,
+    Terms,
 };
 
 const COSTS: [u64; 4] = [1, 10, 100, 1000];

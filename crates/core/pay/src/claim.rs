@@ -4,10 +4,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
+use shardproof_protocol::api::Credit;
+use shardproof_protocol::{Accepted, Address, Closed, Id, JobName, Note, Payslip, Says, Terms};
 
-use crate::api::Credit;
 use crate::chain::Chain;
-use crate::{Accepted, Address, Closed, Id, JobName, Note, Payslip, Says, Terms};
 
 /// What a market pays for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -91,12 +91,12 @@ pub struct Settled {
 
 impl Settled {
     /// What these claims have paid.
-    pub fn total<'a>(claims: impl IntoIterator<Item = &'a Self>) -> u64 {
+    pub(crate) fn total<'a>(claims: impl IntoIterator<Item = &'a Self>) -> u64 {
         claims.into_iter().fold(0, |sum, claim| claim.cost.saturating_add(sum))
     }
 
     /// What is still owed to a worker whom a run's receipt credits with `earned`.
-    pub fn rest<'a>(earned: u64, claims: impl IntoIterator<Item = &'a Self> + Clone) -> u64 {
+    pub(crate) fn rest<'a>(earned: u64, claims: impl IntoIterator<Item = &'a Self> + Clone) -> u64 {
         let most = claims.clone().into_iter().filter_map(|it| it.beyond).max();
         earned.min(most.unwrap_or(earned)).saturating_sub(Self::advance(claims))
     }
@@ -104,7 +104,11 @@ impl Settled {
     /// Whether it says nothing of `beyond`, and was against another receipt of its run than the one
     /// with this `number`, which `lacks` some answers. That one pays for the same work, so the claim
     /// is set off as if it were in full.
-    pub fn is_against_another(&self, number: u64, lacks: impl Fn(&(u32, u32)) -> bool) -> bool {
+    pub(crate) fn is_against_another(
+        &self,
+        number: u64,
+        lacks: impl Fn(&(u32, u32)) -> bool,
+    ) -> bool {
         let is_same = self.missing.is_empty() || self.missing.iter().any(lacks);
         !self.in_full && self.beyond.is_none() && !(self.receipt == number && is_same)
     }
@@ -264,7 +268,7 @@ mod tests {
     use shardproof_digest::Digest;
 
     use super::*;
-    use crate::{Identity, SignedReceipt, Stamp, api::Receipt};
+    use shardproof_protocol::{Identity, SignedReceipt, Stamp, api::Receipt};
 
     fn payslip(lines: &[(u32, u32, Credit)]) -> Payslip {
         Payslip { cell: 0, receipt: 0, proved: true, costs: vec![100, 10], lines: lines.to_vec() }

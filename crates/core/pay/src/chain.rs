@@ -4,8 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use shardproof_digest::Digest;
-
-use crate::{Closed, Id, SignedReceipt};
+use shardproof_protocol::{Closed, Id, SignedReceipt};
 
 /// The receipts that a market holds, those of abandoned histories too.
 #[derive(Default)]

@@ -3,10 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Serialize;
+use shardproof_protocol::api::{Credit, Receipt, VerdictSummary};
+use shardproof_protocol::{Address, Id, JobName, Payslip, SignedReceipt};
 
-use crate::api::{Credit, VerdictSummary};
 use crate::chain::Chain;
-use crate::{Address, Id, JobName, Measure, Payslip, Promised, Settled, Shortfall, SignedReceipt};
+use crate::{Measure, Promised, Settled, Shortfall};
 
 /// A market's receipts, paid claims and verdicts, held against some workers' notes.
 pub struct Reconciliation {
@@ -38,10 +39,6 @@ struct Twin {
 }
 
 impl Twin {
-    fn of(run: Id) -> Id {
-        Id(run.0.map(|byte| !byte))
-    }
-
     /// What is left of a claim for this `cost`, if the twin's has been `granted` so much just now.
     fn leaves(&self, cost: u64, has_receipt: bool, granted: u64) -> u64 {
         let claimed = Settled::total(&self.settled).saturating_add(granted);
@@ -103,7 +100,7 @@ impl Reconciliation {
             case.paid.push(Payslip::of(&signed.receipt, worker));
         }
         for (&worker, case) in
-            self.cases.get_mut(&Twin::of(signed.receipt.run)).into_iter().flatten()
+            self.cases.get_mut(&Receipt::second_of(signed.receipt.run)).into_iter().flatten()
         {
             case.twin.first.get_or_insert_with(|| Payslip::of(&signed.receipt, worker));
         }
@@ -111,7 +108,7 @@ impl Reconciliation {
 
     /// One that is given twice counts once.
     pub fn add_settled(&mut self, claim: Settled) {
-        if let Some(case) = self.case(claim.worker, Twin::of(claim.run)) {
+        if let Some(case) = self.case(claim.worker, Receipt::second_of(claim.run)) {
             case.twin.settled.insert(claim.clone());
         }
         if let Some(case) = self.case(claim.worker, claim.run) {
@@ -122,13 +119,13 @@ impl Reconciliation {
     /// Those of this worker's notes, under both their names.
     pub fn runs(&self, worker: Address) -> Vec<Id> {
         let own = self.cases.iter().filter(|it| it.1.contains_key(&worker));
-        own.flat_map(|(&run, _)| [run, Twin::of(run)]).collect()
+        own.flat_map(|(&run, _)| [run, Receipt::second_of(run)]).collect()
     }
 
     /// A contract pays this `cost`, by a receipt that need not be among those added.
     pub fn add_counted(&mut self, worker: Address, run: Id, cost: Option<u64>) {
         self.case(worker, run).into_iter().for_each(|case| case.counted = Some(cost));
-        let other = self.case(worker, Twin::of(run));
+        let other = self.case(worker, Receipt::second_of(run));
         other.into_iter().for_each(|case| case.twin.counted = cost.unwrap_or(0));
     }
 
@@ -183,7 +180,8 @@ impl Reconciliation {
             }
             if let Some(mut shortfall) = promised.shortfall_after(first, later, &settled, pays) {
                 let (run, whole) = (promised.job.run, shortfall.cost);
-                let just_now = granted.get(&(worker, Twin::of(run))).copied().unwrap_or(0);
+                let just_now =
+                    granted.get(&(worker, Receipt::second_of(run))).copied().unwrap_or(0);
                 shortfall.cost = twin.leaves(whole, !in_full, just_now);
                 if shortfall.cost == 0 && whole > 0 {
                     continue;
@@ -202,23 +200,25 @@ impl Reconciliation {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::api::{Receipt, ReceiptLine, WorkerReceipt};
-    use crate::{Accepted, Closed, Identity, Note, Says, Stamp, Terms};
+    use shardproof_protocol::api::{ReceiptLine, WorkerReceipt};
+    use shardproof_protocol::{Accepted, Closed, Identity, Note, Says, Stamp, Terms};
 
     #[test]
     fn lines_that_were_cleared_late_are_paid_once_though_their_run_ends_again() {
         let (worker, run) = Default::default();
-        let [unchecked, late, again] =
-            [(run, Credit::Unchecked), (Twin::of(run), Credit::Redone), (run, Credit::Redone)].map(
-                |(run, credit)| {
-                    let workers = vec![WorkerReceipt {
-                        worker,
-                        lines: vec![ReceiptLine { chunk: 0, barrier: 0, credit }],
-                    }];
-                    let (tenant, steps) = ("north".into(), vec!["wires".into()]);
-                    Receipt { tenant, run, steps, costs: vec![10], workers, ..Receipt::default() }
-                },
-            );
+        let [unchecked, late, again] = [
+            (run, Credit::Unchecked),
+            (Receipt::second_of(run), Credit::Redone),
+            (run, Credit::Redone),
+        ]
+        .map(|(run, credit)| {
+            let workers = vec![WorkerReceipt {
+                worker,
+                lines: vec![ReceiptLine { chunk: 0, barrier: 0, credit }],
+            }];
+            let (tenant, steps) = ("north".into(), vec!["wires".into()]);
+            Receipt { tenant, run, steps, costs: vec![10], workers, ..Receipt::default() }
+        });
         let notes = [&unchecked, &late, &again].map(|it| {
             let job = JobName { tenant: String::new(), batch: 0, run: it.run };
             Note { worker, job, says: Says::Payslip(Payslip::of(it, worker)), terms: None }

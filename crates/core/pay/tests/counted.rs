@@ -1,10 +1,8 @@
 //! A claim beside books that know a run, and not what it earned.
 
+use shardproof_pay::{Measure, Promised, Reconciliation};
 use shardproof_protocol::api::{Credit, Receipt};
-use shardproof_protocol::{
-    Address, Id, Identity, JobName, Measure, Note, Payslip, Promised, Reconciliation, Says,
-    SignedReceipt,
-};
+use shardproof_protocol::{Address, Id, Identity, JobName, Note, Payslip, Says, SignedReceipt};
 
 #[test]
 fn a_run_that_was_paid_at_an_unknown_cost_is_not_owed_without_its_receipt() {
