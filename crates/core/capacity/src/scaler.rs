@@ -11,6 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroU32;
 use std::time::Duration;
 
+use shardproof_backoff::Backoff;
 use shardproof_protocol::Address;
 use shardproof_protocol::api::{Capacity, Confidence};
 
@@ -22,9 +23,7 @@ const LOST: Duration = Duration::from_secs(30);
 const STEADY: Duration = Duration::from_secs(60);
 /// A surplus of up to one machine in so many is kept, or a steady load would start and stop it in turn.
 const SLACK: usize = 16;
-/// The pause after a failure doubles from this one up to the next.
-const FIRST_PAUSE: Duration = Duration::from_secs(1);
-const LONGEST_PAUSE: Duration = Duration::from_secs(60);
+const PAUSES: Backoff = Backoff { first: Duration::from_secs(1), longest: Duration::from_secs(60) };
 
 /// What an operator allows.
 #[derive(Clone, Copy, Debug)]
@@ -57,8 +56,8 @@ pub struct Scaler {
     /// What the service last wanted when it was sure of that.
     settled_cores: u64,
     /// Of starts that failed, and of machines that never joined.
-    refusals: Backoff,
-    no_shows: Backoff,
+    refusals: Failures,
+    no_shows: Failures,
 }
 
 #[derive(Default)]
@@ -87,29 +86,28 @@ enum Phase {
     Draining {
         until: Option<Duration>,
     },
-    Stopping(Backoff),
+    Stopping(Failures),
 }
 
 #[derive(Clone, Copy, Default)]
-struct Backoff {
-    pause: Duration,
+struct Failures {
+    count: u32,
     until: Duration,
 }
 
-impl Backoff {
+impl Failures {
     /// Failures that come together count as one.
     fn failed(&mut self, now: Duration) {
         if now >= self.until {
-            self.pause = (2 * self.pause).clamp(FIRST_PAUSE, LONGEST_PAUSE);
-            self.until = now + self.pause;
+            (self.until, self.count) = (now + PAUSES.pause(self.count), self.count + 1);
         }
     }
 
     /// How many more may be tried. After repeated failures that is one at a time.
     fn allows(&self, now: Duration, under_way: usize) -> usize {
-        match self.pause {
+        match self.count {
             _ if now < self.until => 0,
-            pause if pause > FIRST_PAUSE => usize::from(under_way == 0),
+            2.. => usize::from(under_way == 0),
             _ => usize::MAX,
         }
     }
@@ -205,7 +203,7 @@ impl Scaler {
         let Some(machine) = self.machines.get_mut(&machine) else { return };
         machine.is_called = false;
         if succeeded {
-            self.refusals = Backoff::default();
+            self.refusals = Failures::default();
         } else if machine.is_starting() {
             machine.phase = Phase::Draining { until: Some(now + LOST) };
             self.refusals.failed(now);
@@ -234,7 +232,7 @@ impl Scaler {
             let until = Some(now + LOST);
             *phase = match (*phase, ready.contains(address)) {
                 (Phase::Starting { .. }, true) => {
-                    self.no_shows = Backoff::default();
+                    self.no_shows = Failures::default();
                     Phase::Working { absent: Duration::ZERO }
                 }
                 (Phase::Starting { until: due }, false) if now >= due => {
@@ -297,7 +295,7 @@ impl Scaler {
             if let Phase::Draining { until } = machine.phase
                 && (idle.contains(address) || until.is_some_and(|until| now >= until))
             {
-                machine.phase = Phase::Stopping(Backoff::default());
+                machine.phase = Phase::Stopping(Failures::default());
             }
             if matches!(machine.phase, Phase::Stopping(tries) if now >= tries.until) {
                 machine.is_called = true;

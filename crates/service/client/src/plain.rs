@@ -21,7 +21,7 @@ impl Client {
         files: &[Source],
         may_give_up: bool,
     ) -> Result<Option<JobStatus>, Error> {
-        let (mut offset, mut furthest, mut backoff) = (0, 0, self.transport.backoff());
+        let (mut offset, mut furthest, mut retries) = (0, 0, self.transport.retries());
         let mut refusals = 0;
         loop {
             let path = format!("/v1/uploads/{id}/witness?offset={offset}");
@@ -41,10 +41,10 @@ impl Client {
                 tracing::warn!(%error, "the service does not take the file; slicing it here");
                 return Ok(None);
             }
-            backoff.after(error).await?;
+            retries.after(error).await?;
             offset = self.transport.get::<UploadStatus>(&format!("/v1/uploads/{id}")).await?.offset;
             if offset > furthest {
-                (furthest, backoff) = (offset, self.transport.backoff());
+                (furthest, retries) = (offset, self.transport.retries());
             }
         }
     }

@@ -106,7 +106,7 @@ impl Client {
             uncalculated: batch.public.is_empty()
                 && batch.calculated.as_ref().is_some_and(|it| it.witnesses.is_err()),
         };
-        let (mut openings, mut backoff) = (0, self.transport.backoff());
+        let (mut openings, mut retries) = (0, self.transport.retries());
         loop {
             openings += 1;
             let open = self.change(generation, (Method::POST, "/v1/uploads"), |it| it.json(&new));
@@ -131,7 +131,7 @@ impl Client {
                     if let Some(more) = u32::checked_sub(openings, QUICK_OPENINGS) {
                         let pause = (more + 1) * OPENING_PAUSE;
                         let busy = ApiError::new(ErrorCode::QueueFull, gone.to_string());
-                        backoff.after(busy.retry_after(pause.as_millis() as u64).into()).await?;
+                        retries.after(busy.retry_after(pause.as_millis() as u64).into()).await?;
                     }
                 }
                 Err(Error::Input(why)) if why == MISTAPED => {

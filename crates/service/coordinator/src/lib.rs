@@ -20,7 +20,6 @@ mod key_hold;
 mod leader;
 mod losses;
 pub mod making_way;
-mod memory_budget;
 mod node;
 pub mod opening;
 pub mod payroll;

@@ -4,18 +4,21 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use shardproof_digest::Digest;
+use shardproof_limits::{Limit, Permit};
 use shardproof_protocol::{Id, Identity};
 use shardproof_store::{Archive, Blobs, Error, Service};
-use tokio::sync::{OwnedSemaphorePermit, RwLock, watch};
+use tokio::sync::{RwLock, watch};
 
 use crate::{
     fresh_proofs::FreshProofs,
     host::{Host, OperatingSystem},
     keys,
-    memory_budget::MemoryBudget,
     panics::contain,
     task_error::TaskError,
 };
+
+/// A chunk that needs more than this is examined alone.
+const EXAMINING_BYTES: u32 = 640 << 20;
 
 /// What a coordinator's tasks work with. Clones share it.
 #[derive(Clone)]
@@ -38,11 +41,12 @@ pub struct Resources {
     pub cell: u32,
     /// The id under which cell 0 lists it, unless it is cell 0.
     pub(crate) listed: Option<Id>,
-    pub(crate) memory: MemoryBudget,
+    /// For the chunks that are being examined.
+    pub(crate) memory: Limit,
     /// Sweeps share it while they rewrite the archive's statements, and a merge has it alone.
     pub(crate) rewriting: Arc<RwLock<()>>,
     pub(crate) fresh_proofs: Arc<FreshProofs>,
-    pub(crate) turn: Option<Arc<OwnedSemaphorePermit>>,
+    pub(crate) turn: Option<Arc<Permit>>,
 }
 
 impl Resources {
@@ -58,7 +62,7 @@ impl Resources {
             host: Arc::new(OperatingSystem),
             cell: 0,
             listed: None,
-            memory: MemoryBudget::new(),
+            memory: examining_memory(),
             rewriting: Arc::default(),
             fresh_proofs: Arc::default(),
             turn: None,
@@ -73,7 +77,7 @@ impl Resources {
     }
 
     /// One that keeps `turn` until its computations have ended, even if their caller has hung up.
-    pub(crate) fn holding(&self, turn: OwnedSemaphorePermit) -> Self {
+    pub(crate) fn holding(&self, turn: Permit) -> Self {
         Self { turn: Some(turn.into()), ..self.clone() }
     }
 
@@ -101,4 +105,10 @@ impl Resources {
     pub async fn key(&self, digest: Digest) -> Result<Bytes, Error> {
         self.key_blobs.get(&keys::key(digest), digest).await
     }
+}
+
+/// Small chunks count as so much that no more run at once than keep the cores busy.
+pub(crate) fn examining_memory() -> Limit {
+    let least = EXAMINING_BYTES / (2 * rayon::current_num_threads() as u32).min(24);
+    Limit::new(EXAMINING_BYTES.into()).charging(least..=EXAMINING_BYTES)
 }

@@ -17,9 +17,10 @@ use bytes::Bytes;
 use futures::{FutureExt, Stream, StreamExt, TryFutureExt, TryStreamExt, future::try_join, stream};
 use shardproof_circuit::{KeptConstraints, Witness};
 use shardproof_kernels::Kernel;
+use shardproof_limits::{Limit, Permit, Reserve, Source};
 use shardproof_protocol::api::{Flaw, SliceName};
 use shardproof_prover::{Carried, Cut, CutKey, Group, Shard, SliceError, first_broken_constraint};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+use tokio::sync::oneshot;
 use tokio::task::{JoinHandle, spawn_blocking};
 
 use self::chunk::{Chunk, Turn};
@@ -35,7 +36,7 @@ const THREADS_A_CORE: u64 = 4;
 /// The largest chunk that a share's own thread takes.
 const RESERVED_WEIGHT: u64 = 2;
 /// So many of those threads work at once, or each tenant would add a chunk's memory.
-const RESERVES: usize = 8;
+const RESERVES: u64 = 8;
 /// A share may carry so much whatever the others do.
 const RESERVED_CARRIED_BYTES: usize = 4 << 20;
 /// A shard is held as bytes and decoded, with a value for each variable and a slice of those.
@@ -127,14 +128,14 @@ type Work<X, T, E> = fn(&Chunk, &X, Vec<Turn>) -> Result<Vec<T>, Stop<E>>;
 #[derive(Clone)]
 pub struct Slicer {
     threads: u32,
-    idle: Arc<Semaphore>,
+    idle: Limit,
     /// The threads of all its shares. They are half as many again, so one share leaves some to the others.
-    shared: Arc<Semaphore>,
+    shared: Limit,
     /// If it is a share. One of its chunks waits for those threads at a time, so shares take turns.
     waiting: Option<Arc<tokio::sync::Mutex<()>>>,
     /// One thread that no other share can take, so that several together do not set its pace.
-    reserved: Arc<Semaphore>,
-    reserves: Arc<Semaphore>,
+    reserve: Reserve,
+    reserves: Limit,
     room: Arc<Room>,
 }
 
@@ -143,8 +144,8 @@ impl Slicer {
     pub fn new(most: NonZero<u16>) -> Self {
         let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
         let threads = cores.min(most.get().into());
-        let shared = Semaphore::new(threads + threads.div_ceil(2));
-        Self::on(threads as u32, shared.into(), Room::new(usize::MAX, None))
+        let shared = Limit::new((threads + threads.div_ceil(2)) as u64);
+        Self::on(threads as u32, shared, Room::new(usize::MAX, None))
     }
 
     /// The witnesses of all its shares may carry so many bytes together.
@@ -156,32 +157,31 @@ impl Slicer {
     pub fn share(&self, carried_bytes: usize) -> Self {
         let room = Room::new(carried_bytes, Some(self.room.clone()));
         let share = Self::on(self.threads, self.shared.clone(), room);
-        Self { waiting: Some(Arc::default()), reserves: self.reserves.clone(), ..share }
+        let reserve = Reserve::new(1, Some(self.reserves.clone()));
+        Self { waiting: Some(Arc::default()), reserve, reserves: self.reserves.clone(), ..share }
     }
 
-    fn on(threads: u32, shared: Arc<Semaphore>, room: Arc<Room>) -> Self {
-        let [idle, reserved, reserves] =
-            [threads as usize, 1, RESERVES].map(|threads| Semaphore::new(threads).into());
-        Self { threads, idle, shared, waiting: None, reserved, reserves, room }
+    fn on(threads: u32, shared: Limit, room: Arc<Room>) -> Self {
+        let (idle, reserves) = (Limit::new(threads.into()), Limit::new(RESERVES));
+        Self {
+            threads,
+            idle,
+            shared,
+            waiting: None,
+            reserve: Reserve::new(0, None),
+            reserves,
+            room,
+        }
     }
 
     /// For a chunk that counts as `weight` threads.
-    async fn take(self, weight: u64) -> (OwnedSemaphorePermit, [Option<OwnedSemaphorePermit>; 2]) {
-        let threads = weight.min(self.threads.into()) as u32;
-        let own = self.idle.acquire_many_owned(threads).await.expect("it is never closed");
-        let Some(waiting) = self.waiting else { return (own, [None, None]) };
+    async fn take(self, weight: u64) -> (Permit, Option<Source<Permit>>) {
+        let own = self.idle.take(weight).await;
+        let Some(waiting) = self.waiting else { return (own, None) };
         let _first_of_its_share = waiting.lock().await;
         // No more than another share must leave, or a large chunk would wait for that one's.
-        let threads = threads.min(self.threads.div_ceil(2));
-        let reserve = async {
-            [self.reserved.acquire_owned().await.ok(), self.reserves.acquire_owned().await.ok()]
-        };
-        let taken = tokio::select! {
-            biased;
-            shared = self.shared.acquire_many_owned(threads) => [shared.ok(), None],
-            reserved = reserve, if weight <= RESERVED_WEIGHT => reserved,
-        };
-        (own, taken)
+        let shared = self.shared.take(weight.min(self.threads.div_ceil(2).into()));
+        (own, Some(self.reserve.or(shared, (weight <= RESERVED_WEIGHT).then_some(1)).await))
     }
 
     /// The slices of `chunks`, in order, and for each chunk those of all the witnesses. Chunks must be consecutive, from one whose predecessors
@@ -374,14 +374,14 @@ mod tests {
 
     #[test]
     fn a_hundred_shares_add_only_a_few_threads() {
-        let all = Slicer::on(4, Semaphore::new(6).into(), Room::new(0, None));
+        let all = Slicer::on(4, Limit::new(6), Room::new(0, None));
         let taken = Vec::from_iter((0..100).filter_map(|_| all.share(0).take(1).now_or_never()));
-        assert_eq!(taken.len(), 6 + RESERVES);
+        assert_eq!(taken.len() as u64, 6 + RESERVES);
     }
 
     #[test]
     fn one_share_leaves_room_for_any_chunk_and_several_take_turns() {
-        let all = Slicer::on(4, Semaphore::new(6).into(), Room::new(0, None));
+        let all = Slicer::on(4, Limit::new(6), Room::new(0, None));
         let [eve, bob, carol, alice] = [(); 4].map(|()| all.share(0));
         let take = |share: &Slicer, threads| share.clone().take(threads).boxed();
         let mut eves = Vec::from_iter((0..4).map(|_| take(&eve, 1).now_or_never().unwrap()));

@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex};
 use std::{path::Path, time::Duration};
 
 use reqwest::{Certificate, Client, ClientBuilder, Version, redirect};
-use tokio::time::Instant;
+use shardproof_limits::Rate;
 use tower::{BoxError, util::MapFutureLayer};
 
 use super::auth::Caller;
@@ -44,8 +44,8 @@ impl Pools {
             Entry::Occupied(pool) => return Ok(pool.get().clone()),
             Entry::Vacant(place) => place,
         };
-        let ration = Arc::new(Ration(Mutex::new(Instant::now())));
-        let rationed = MapFutureLayer::new(move |connect| ration.clone().spend_on(connect));
+        let rate = openings();
+        let rationed = MapFutureLayer::new(move |connect| spend_on(rate.clone(), connect));
         Ok(place.insert(builder(&self.authorities).connector_layer(rationed).build()?).clone())
     }
 }
@@ -58,23 +58,18 @@ fn builder(authorities: &[Certificate]) -> ClientBuilder {
         .pool_idle_timeout(IDLE)
 }
 
-/// When one caller's connections so far will have been paid for.
-struct Ration(Mutex<Instant>);
+fn openings() -> Arc<Rate> {
+    Rate::new(BURST.into(), BURST * OPENING).into()
+}
 
-impl Ration {
-    async fn spend_on<T>(
-        self: Arc<Self>,
-        connect: impl Future<Output = Result<T, BoxError>>,
-    ) -> Result<T, BoxError> {
-        {
-            let (mut paid, now) = (self.0.lock().expect("no holder panics"), Instant::now());
-            if *paid >= now + BURST * OPENING {
-                return Err("this caller has broken off too many calls".into());
-            }
-            *paid = now.max(*paid) + OPENING;
-        }
-        connect.await
+async fn spend_on<T>(
+    openings: Arc<Rate>,
+    connect: impl Future<Output = Result<T, BoxError>>,
+) -> Result<T, BoxError> {
+    if !openings.try_draw(1) {
+        return Err("this caller has broken off too many calls".into());
     }
+    connect.await
 }
 
 #[cfg(test)]
@@ -83,9 +78,9 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_caller_that_needs_a_connection_for_each_call_leaves_most_ports_to_others() {
-        let (ration, mut opened) = (Arc::new(Ration(Mutex::new(Instant::now()))), 0);
+        let (rate, mut opened) = (openings(), 0);
         for _ in 0..60_000 {
-            opened += ration.clone().spend_on(async { Ok(1) }).await.unwrap_or(0);
+            opened += spend_on(rate.clone(), async { Ok(1) }).await.unwrap_or(0);
             tokio::time::advance(Duration::from_millis(1)).await;
         }
         assert!((7000..7100).contains(&opened), "{opened}");

@@ -3,14 +3,13 @@
 mod memory;
 mod sequence_guard;
 
-use std::collections::HashMap;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use shardproof_coordinator::memory::Share;
+use shardproof_limits::{Limit, PerTenant};
 use shardproof_protocol::api::{ApiError, ErrorCode};
 use shardproof_slicing::Slicer;
-use tokio::sync::Semaphore;
 
 use self::memory::Pool;
 pub use self::memory::{BodyPermit, Memory, shrink};
@@ -19,7 +18,7 @@ use super::order::Line;
 
 const MEMORY_BYTES: u64 = 128 << 20;
 /// A proof is verified again, which takes a core for some milliseconds, and a timeline is long.
-const LARGE_READS: usize = 4;
+const LARGE_READS: u64 = 4;
 /// For what the chunks of its plain witnesses leave for later ones.
 pub const CARRIED_BYTES: usize = 512 << 20;
 
@@ -46,7 +45,7 @@ pub struct Allowance {
     pub(super) inputs: Memory,
     /// For answers in JSON.
     answers: Memory,
-    reads: Arc<Semaphore>,
+    reads: Limit,
     pub(super) slicer: Slicer,
     pub(crate) sequence_guard: Arc<SequenceGuard>,
     pub(super) line: Arc<Line>,
@@ -56,7 +55,7 @@ pub struct Allowance {
 
 impl Allowance {
     pub async fn read_large<T>(&self, read: impl Future<Output = T>) -> T {
-        let _turn = self.reads.acquire().await;
+        let _turn = self.reads.take(1).await;
         read.await
     }
 
@@ -89,7 +88,7 @@ pub struct Allowances {
     slicer: Slicer,
     pools: [Pool; 5],
     calculators: Pool,
-    all: Mutex<HashMap<String, Allowance>>,
+    all: PerTenant<Allowance>,
 }
 
 impl Allowances {
@@ -101,28 +100,28 @@ impl Allowances {
         let pools = pools.map(|share| Pool::new(MEMORY_BYTES, bytes(share)));
         let calculators = Pool::new(shardproof_calculator::MAX_BYTES, bytes(Share::Calculators));
         let slicer = slicer.carrying((bytes(Share::Carried) as usize).max(2 * CARRIED_BYTES));
-        Self { slicer, pools, calculators, all: Mutex::default() }
+        Self { slicer, pools, calculators, all: PerTenant::default() }
     }
 
     pub fn of(&self, tenant: &str) -> Allowance {
         let new = || {
             let [transfers, packs, storing, inputs, answers] =
                 self.pools.each_ref().map(Pool::share);
-            let (reads, slicer) = (Semaphore::new(LARGE_READS), self.slicer.share(CARRIED_BYTES));
+            let (reads, slicer) = (Limit::new(LARGE_READS), self.slicer.share(CARRIED_BYTES));
             Allowance {
                 transfers,
                 packs,
                 storing,
                 inputs,
                 answers,
-                reads: reads.into(),
+                reads,
                 slicer,
                 sequence_guard: Arc::default(),
                 line: Arc::default(),
                 calculator: self.calculators.share(),
             }
         };
-        self.all.lock().expect("no holder panics").entry(tenant.into()).or_insert_with(new).clone()
+        self.all.of(tenant, new)
     }
 }
 

@@ -3,10 +3,9 @@
 //! A calculator may use all its fuel, so no tenant waits for another's threads. The operating
 //! system shares the cores among them, at a priority below that of the leader's own work.
 
-use std::collections::HashMap;
 use std::num::NonZero;
 use std::pin::pin;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -15,9 +14,10 @@ use shardproof_calculator::{Bounds, Caged, Calculator, Error, Input, Interest, W
 use shardproof_circuit::Witness;
 use shardproof_coordinator::panics::contain;
 use shardproof_digest::Digest;
+use shardproof_limits::{Limit, PerTenant, Permit, Reserve, Source};
 use shardproof_protocol::api::{ApiError, ErrorCode};
 use shardproof_slicing::blocking;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+use tokio::sync::oneshot;
 
 use super::bad_request;
 use super::compiled::{Compiled, Purpose};
@@ -35,14 +35,14 @@ pub struct Calculators {
     rooms: Rooms,
     share_mib: u32,
     /// The reserves in use add up to one more share.
-    reserves: Arc<Semaphore>,
-    shares: Mutex<HashMap<String, Arc<Share>>>,
+    reserves: Limit,
+    shares: PerTenant<Arc<Share>>,
 }
 
 struct Share {
-    threads: Semaphore,
-    memory: Arc<Semaphore>,
-    reserved: Arc<Semaphore>,
+    threads: Limit,
+    memory: Limit,
+    reserve: Reserve,
     compiling: Arc<tokio::sync::Mutex<()>>,
 }
 
@@ -56,9 +56,8 @@ pub struct Made {
 struct Room {
     threads: usize,
     bytes: u64,
-    /// `None` in the tenant's reserved memory.
-    lease: Option<Lease>,
-    _own: [Option<OwnedSemaphorePermit>; 3],
+    source: Source<Lease>,
+    _own: Permit,
 }
 
 impl Calculators {
@@ -68,11 +67,8 @@ impl Calculators {
             threads: cores.min(threads.get().into()),
             rooms: Rooms::new(memory_mib),
             share_mib: memory_mib / 2,
-            reserves: Semaphore::new(
-                (u64::from(memory_mib / 2) << 20).div_ceil(RESERVED_BYTES) as usize
-            )
-            .into(),
-            shares: Mutex::default(),
+            reserves: Limit::new((u64::from(memory_mib / 2) << 20).div_ceil(RESERVED_BYTES)),
+            shares: PerTenant::default(),
             kept: Compiled::default(),
         })
     }
@@ -150,7 +146,7 @@ impl Calculators {
     ) -> Result<Result<Made, Error>, ApiError> {
         let (share, count) = (self.share(tenant), inputs.len());
         let wished = self.threads.min(count);
-        let _threads = share.threads.acquire_many(wished as u32).await;
+        let _threads = share.threads.take(wished as u64).await;
         let (own, inputs) = (calculator.clone(), Arc::new(inputs));
         let work = move |room: Room, wanted: &Wanted| {
             let witnesses = own.calculate(&inputs, room.threads, wanted)?;
@@ -177,7 +173,7 @@ impl Calculators {
                 true => Ok(()),
                 false => Err(Error::Interrupted("its tape gave a wrong witness".into())),
             };
-        let _thread = share.threads.acquire().await;
+        let _thread = share.threads.take(1).await;
         self.run(&share, 1, |threads| calculator.calculating_bytes(1, threads), work)
             .await?
             .map_err(refusal)
@@ -194,7 +190,10 @@ impl Calculators {
         let mut turn = FIRST_TURN;
         loop {
             let room = self.room(share, wished, &bytes, turn).await?;
-            let evicted = OptionFuture::from(room.lease.as_ref().map(Lease::evicted));
+            let evicted = OptionFuture::from(match &room.source {
+                Source::Pool(lease) => Some(lease.evicted()),
+                Source::Reserve(..) => None,
+            });
             let (interest, work) = (Interest::default(), work.clone());
             let wanted = interest.wanted();
             let mut done = pin!(spawn_low_priority(move || work(room, &wanted)));
@@ -227,33 +226,22 @@ impl Calculators {
             );
             ApiError::new(ErrorCode::TooLarge, message)
         })?;
-        let own = share.memory.clone().acquire_many_owned(mib(threads) as u32).await;
-        let is_small = bytes(1) <= RESERVED_BYTES;
-        let reserve = async {
-            let own = share.reserved.clone().acquire_owned().await;
-            [own.ok(), self.reserves.clone().acquire_owned().await.ok()]
-        };
-        let (threads, lease, [reserved, of_all]) = tokio::select! {
-            biased;
-            lease = self.rooms.lease(mib(threads) as u32, turn) => (threads, Some(lease), [None, None]),
-            reserved = reserve, if is_small => (1, None, reserved),
-        };
-        Ok(Room { threads, bytes: bytes(threads), lease, _own: [own.ok(), reserved, of_all] })
+        let _own = share.memory.take(mib(threads)).await;
+        let lease = self.rooms.lease(mib(threads) as u32, turn);
+        let source = share.reserve.or(lease, (bytes(1) <= RESERVED_BYTES).then_some(1)).await;
+        let threads = if matches!(source, Source::Pool(_)) { threads } else { 1 };
+        Ok(Room { threads, bytes: bytes(threads), source, _own })
     }
 
     fn share(&self, tenant: &str) -> Arc<Share> {
-        let new = || {
-            let [memory, reserved] =
-                [self.share_mib as usize, 1].map(|it| Semaphore::new(it).into());
-            let threads = Semaphore::new(self.threads);
-            Arc::new(Share { threads, memory, reserved, compiling: Arc::default() })
-        };
-        self.shares
-            .lock()
-            .expect("no holder panics")
-            .entry(tenant.into())
-            .or_insert_with(new)
-            .clone()
+        self.shares.of(tenant, || {
+            Arc::new(Share {
+                threads: Limit::new(self.threads as u64),
+                memory: Limit::new(self.share_mib.into()),
+                reserve: Reserve::new(1, Some(self.reserves.clone())),
+                compiling: Arc::default(),
+            })
+        })
     }
 }
 

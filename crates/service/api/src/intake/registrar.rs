@@ -14,9 +14,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
+use shardproof_backoff::Backoff;
 use shardproof_circuit::{Circuit, Error, KeptConstraints, R1csChoice, R1csLayout, Relation};
 use shardproof_coordinator::{Leader, Node, keys};
 use shardproof_digest::Digest;
+use shardproof_limits::PerTenant;
 use shardproof_protocol::api::{ApiError, CircuitInfo, ErrorCode, Registration};
 use shardproof_prover::{Appetite, ChunksMade, Cut, CutKey, Scheme, Setup, check_cut, log_rows};
 use shardproof_slicing::blocking;
@@ -36,8 +38,7 @@ const FAILURES_KEPT: usize = 16;
 const ENDING: Duration = Duration::from_millis(200);
 
 /// Between two tries of a registration that waits for room. Each may convert its file.
-const FIRST_PAUSE: Duration = Duration::from_secs(1);
-const LONGEST_PAUSE: Duration = Duration::from_secs(30);
+const PAUSES: Backoff = Backoff { first: Duration::from_secs(1), longest: Duration::from_secs(30) };
 
 type Standing = Result<Registration, ApiError>;
 
@@ -48,7 +49,7 @@ pub struct Registrar {
     max_bytes: u64,
     max_public_inputs: u32,
     budget: Arc<Budget>,
-    turns: Mutex<HashMap<String, Arc<Turns>>>,
+    turns: PerTenant<Arc<Turns>>,
     /// Tenants that want the very same keys wait for one of them to make those.
     making: Mutex<BTreeMap<Cutting, Weak<tokio::sync::Mutex<()>>>>,
     /// Each tenant's unfinished registrations and latest failures, oldest first.
@@ -274,7 +275,7 @@ impl Registrar {
         order: &Order,
         spool: &Arc<Spool>,
     ) -> Option<Result<(), ApiError>> {
-        let (mut pause, mut waited, mut was_refused) = (FIRST_PAUSE, Duration::ZERO, false);
+        let (mut waits, mut waited, mut was_refused) = (0, Duration::ZERO, false);
         loop {
             let leader = self.node.leader().ok()?;
             let Err(error) = self.add(order, spool).await else { return Some(Ok(())) };
@@ -292,12 +293,13 @@ impl Registrar {
                     return Some(Err(error));
                 }
                 tracing::info!(order.tenant, %error, "a registration waits for room");
+                let pause = PAUSES.pause(waits);
                 if let Err(revoked) =
                     keygen::unless(&order.revoked, tokio::time::sleep(pause)).await
                 {
                     return Some(Err(revoked));
                 }
-                (pause, waited) = (LONGEST_PAUSE.min(2 * pause), waited + pause);
+                (waits, waited) = (waits + 1, waited + pause);
             } else if !error.code.is_transient()
                 || tokio::time::timeout(ENDING, leader.ended()).await.is_err()
             {
@@ -510,7 +512,7 @@ impl Registrar {
     }
 
     fn turns(&self, tenant: &str) -> Arc<Turns> {
-        self.turns.lock().expect("no holder panics").entry(tenant.into()).or_default().clone()
+        self.turns.of(tenant, Arc::default)
     }
 
     fn making(&self, cutting: Cutting) -> Arc<tokio::sync::Mutex<()>> {

@@ -10,7 +10,8 @@ use std::future::pending;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
+use shardproof_limits::{Limit, Permit};
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
 /// The turn of work that has never been evicted.
@@ -21,7 +22,7 @@ type Occupants = Arc<Mutex<BTreeMap<u64, Occupant>>>;
 
 pub struct Rooms {
     all_mib: u32,
-    memory: Arc<Semaphore>,
+    memory: Limit,
     /// Only the head of the queue evicts, so nothing is evicted while the queue moves by itself.
     head: tokio::sync::Mutex<()>,
     occupants: Occupants,
@@ -38,12 +39,12 @@ pub struct Lease {
     number: u64,
     notice: Arc<Notify>,
     occupants: Occupants,
-    _memory: OwnedSemaphorePermit,
+    _memory: Permit,
 }
 
 impl Rooms {
     pub fn new(all_mib: u32) -> Self {
-        let memory = Semaphore::new(all_mib as usize).into();
+        let memory = Limit::new(all_mib.into());
         Self { all_mib, memory, head: <_>::default(), occupants: <_>::default() }
     }
 
@@ -59,8 +60,8 @@ impl Rooms {
             };
             tokio::select! {
                 biased;
-                memory = self.memory.clone().acquire_many_owned(mib) => {
-                    return self.occupy(mib, memory.expect("it is never closed"));
+                memory = self.memory.take(mib.into()) => {
+                    return self.occupy(mib, memory);
                 }
                 // Work further back may have a shorter turn.
                 () = in_vain => {}
@@ -85,7 +86,7 @@ impl Rooms {
         free >= mib
     }
 
-    fn occupy(&self, mib: u32, _memory: OwnedSemaphorePermit) -> Lease {
+    fn occupy(&self, mib: u32, _memory: Permit) -> Lease {
         let mut occupants = self.occupants.lock().expect("no holder panics");
         let number = occupants.last_key_value().map_or(0, |(last, _)| last + 1);
         let notice = Arc::new(Notify::new());

@@ -5,7 +5,6 @@
 //! that was read from one is acted on until [`Spool::check`] has found them unchanged. A disk may
 //! err only once, so each read is also compared with what arrived.
 
-use std::collections::HashMap;
 use std::io::Read;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
@@ -19,15 +18,16 @@ use rustix::io::Errno;
 use shardproof_circuit::PinnedFile;
 use shardproof_digest::Digest;
 use shardproof_kernels::{mapping_faults, survive_mapping_faults};
+use shardproof_limits::{Limit, PerTenant, Permit};
 use shardproof_protocol::api::{ApiError, ErrorCode};
 use shardproof_slicing::blocking;
 use tempfile::{NamedTempFile, TempPath};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
+use tokio::sync::{mpsc, watch};
 
 use super::{Incoming, store_error};
 
 /// Each is a circuit or a witness. Its first unpublished batch may have as many again.
-const FILES_A_TENANT: usize = 16;
+const FILES_A_TENANT: u64 = 16;
 const PIECES_AHEAD: usize = 16;
 /// A disk with less room than this for spools is full.
 const LEAST_ROOM: u64 = 64 << 20;
@@ -36,7 +36,7 @@ const LEAST_ROOM: u64 = 64 << 20;
 #[derive(Clone)]
 pub struct Spools {
     dir: PathBuf,
-    shares: Arc<Mutex<HashMap<String, Arc<Share>>>>,
+    shares: Arc<PerTenant<Arc<Share>>>,
 }
 
 /// What a file is for.
@@ -53,14 +53,14 @@ pub enum Kind {
 
 /// One tenant's use of the disk.
 struct Share {
-    files: Arc<Semaphore>,
-    first_files: Arc<Semaphore>,
+    files: Limit,
+    first_files: Limit,
     bytes: AtomicU64,
 }
 
 impl Default for Share {
     fn default() -> Self {
-        let [files, first_files] = [(); 2].map(|()| Semaphore::new(FILES_A_TENANT).into());
+        let [files, first_files] = [FILES_A_TENANT; 2].map(Limit::new);
         Self { files, first_files, bytes: AtomicU64::new(0) }
     }
 }
@@ -92,10 +92,9 @@ impl Spools {
     /// The file has `length` bytes from the start, so that it can be mapped once, before it is
     /// filled. They take no room until then.
     pub fn create(&self, tenant: &str, kind: Kind, length: u64) -> Result<Arc<Spool>, ApiError> {
-        let share =
-            self.shares.lock().expect("no holder panics").entry(tenant.into()).or_default().clone();
+        let share = self.shares.of(tenant, Arc::default);
         let files = if let Kind::FirstWitness = kind { &share.first_files } else { &share.files };
-        let _place = files.clone().try_acquire_owned().map_err(|_| {
+        let _place = files.try_take(1).ok_or_else(|| {
             let message = format!("{FILES_A_TENANT} files are part way in, which is the limit");
             ApiError::new(ErrorCode::QueueFull, message).retry_after(1000)
         })?;
@@ -131,7 +130,7 @@ pub struct Spool {
     faults: u64,
     kind: Kind,
     share: Arc<Share>,
-    _place: OwnedSemaphorePermit,
+    _place: Permit,
 }
 
 impl Drop for Spool {

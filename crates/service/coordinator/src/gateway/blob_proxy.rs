@@ -12,17 +12,18 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use shardproof_digest::Digest;
+use shardproof_limits::{Limit, Permit};
 use shardproof_protocol::{Source, wire::pb};
 use shardproof_slicing::blocking;
 use shardproof_store::Blobs;
-use tokio::sync::{Semaphore, SemaphorePermit, mpsc};
+use tokio::sync::mpsc;
 use tokio::time::Instant;
 use tonic::Status;
 
 use super::grants::Grant;
 
 /// For blobs on their way from the store to a file, which no worker can slow.
-const BUDGET_KIB: u32 = 256 << 10;
+const BUDGET_BYTES: u64 = 256 << 20;
 const PIECE_BYTES: u64 = 128 << 10;
 /// Workers that cannot reach the store at all must not have every key read from it each time.
 const BETWEEN_CHECKS: Duration = Duration::from_secs(600);
@@ -33,7 +34,7 @@ type Outgoing = Result<pb::Piece, Status>;
 pub(super) struct BlobProxy {
     blobs: Blobs,
     key_blobs: Blobs,
-    budget: Arc<Semaphore>,
+    budget: Limit,
     /// Temporary files of blobs that have none on this machine, while any transfer reads them.
     spilled: Arc<Mutex<BTreeMap<Digest, Weak<File>>>>,
     checked: Arc<Mutex<BTreeMap<Digest, Instant>>>,
@@ -41,7 +42,7 @@ pub(super) struct BlobProxy {
 
 impl BlobProxy {
     pub fn new(blobs: Blobs, key_blobs: Blobs) -> Self {
-        let budget = Arc::new(Semaphore::new(BUDGET_KIB as usize));
+        let budget = Limit::new(BUDGET_BYTES);
         Self { blobs, key_blobs, budget, spilled: Arc::default(), checked: Arc::default() }
     }
 
@@ -107,19 +108,15 @@ impl BlobProxy {
         Ok((file, 0))
     }
 
-    async fn read(
-        &self,
-        store: &Blobs,
-        source: &Source,
-    ) -> anyhow::Result<(Bytes, SemaphorePermit<'_>)> {
-        let share = self.budget.acquire_many(share(source)).await?;
+    async fn read(&self, store: &Blobs, source: &Source) -> anyhow::Result<(Bytes, Permit)> {
+        let share = self.budget.take(source.bytes).await;
         Ok((store.get(&source.key, source.digest).await?, share))
     }
 
     /// A worker asks us when the store fails it, perhaps because the store's copy is damaged.
     async fn mend(&self, key: &Source) {
         if self.key_blobs.cache_bytes().is_some() && self.is_due(key.digest) {
-            let _share = self.budget.acquire_many(share(key)).await;
+            let _share = self.budget.take(key.bytes).await;
             if let Err(error) = self.key_blobs.fail_fast().mend(&key.key, key.digest).await {
                 tracing::warn!(%error, "cannot check a key in the blob store");
             }
@@ -168,10 +165,6 @@ async fn send(
     Ok(())
 }
 
-fn share(source: &Source) -> u32 {
-    source.bytes.div_ceil(1 << 10).min(BUDGET_KIB.into()) as u32
-}
-
 #[cfg(test)]
 mod tests {
     use tokio_util::sync::CancellationToken;
@@ -188,7 +181,7 @@ mod tests {
             source: source.clone(),
             is_slice: true,
             is_last_resort: true,
-            transfers: Arc::new(Semaphore::new(1)),
+            transfers: tokio::sync::Semaphore::new(1).into(),
             ended: ended.clone(),
         };
         (BlobProxy::new(blobs.clone(), blobs), grant)
@@ -204,7 +197,7 @@ mod tests {
             pieces.recv().await.unwrap().unwrap();
             stalled.push(pieces);
         }
-        assert_eq!(blob_proxy.budget.available_permits(), BUDGET_KIB as usize);
+        assert!(blob_proxy.budget.try_take(BUDGET_BYTES).is_some());
         assert!(blob_proxy.spilled.lock().unwrap()[&source.digest].strong_count() >= 12);
         let pieces = async |from: &mut mpsc::Receiver<Outgoing>| {
             let rest = futures::stream::poll_fn(|context| from.poll_recv(context));

@@ -16,13 +16,13 @@ use shardproof_verifier::parse_public;
 use self::inputs::{fetch, make_spares, read, unread};
 use crate::{
     Resources, evidence, keys,
-    memory_budget::MemoryBudget,
     panics::Panic,
     proving::{
         Conviction, Places,
         tasks::{Compute, Done, Load, Task, Work},
     },
     records::{Manifest, Stored},
+    resources::examining_memory,
     spec::RunSpec,
     storing::{StoredJournal, StoredValue, save_proof},
     task_error::TaskError,
@@ -61,7 +61,7 @@ async fn perform(task: &Work, resources: &Resources) -> Result<Done, TaskError> 
         Work::Audit(it) if it.sitting.is_some() => {
             // A turn may be starved, so it takes none of the memory for which blame waits.
             let host = resources.host.idle_cores().unwrap_or(resources.host.clone());
-            let idle = Resources { host, memory: MemoryBudget::new(), ..resources.clone() };
+            let idle = Resources { host, memory: examining_memory(), ..resources.clone() };
             Done::Audited(audit::audit(it, &idle).await?)
         }
         Work::Audit(it) => Done::Audited(audit::audit(it, resources).await?),

@@ -6,6 +6,7 @@ use alloy_primitives::{TxHash, U256};
 use alloy_rpc_types_eth::BlockNumberOrTag::Latest;
 use anyhow::{Context, Result, bail, ensure};
 use futures::stream::{self, StreamExt, TryStreamExt};
+use shardproof_backoff::Backoff;
 use tokio::time::{Instant, sleep};
 
 use super::{End, READS_AT_ONCE, Relay, telling::ether};
@@ -186,8 +187,9 @@ impl<C: Contract> Relay<'_, C> {
             (self.offer, self.failures) = (None, 0);
             return Ok(());
         }
-        let pause = self.config.resend_after.max(LEAST_PAUSE);
-        let pause = pause.saturating_mul(1 << self.failures.min(DOUBLINGS));
+        let first = self.config.resend_after.max(LEAST_PAUSE);
+        let pause =
+            Backoff { first, longest: first.saturating_mul(1 << DOUBLINGS) }.pause(self.failures);
         if offer.spent.get_or_insert_with(Instant::now).elapsed() >= pause {
             tracing::warn!(nonce = offer.nonce, "a transaction was mined in vain; posting again");
             (self.offer, self.failures) = (None, self.failures + 1);

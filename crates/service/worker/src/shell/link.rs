@@ -15,10 +15,10 @@ use tokio_stream::wrappers::UnboundedReceiverStream;
 use tokio_util::task::AbortOnDropHandle;
 use tonic::{Code, Status, Streaming};
 
-use super::backoff::Backoff;
 use super::dial::{Dialer, Line};
 use super::fetch::ProxyClient;
 use super::mail::Errand;
+use super::redial::Redial;
 
 /// A cell may accept a worker's answers after it has moved, and says so only once.
 pub(super) const LINGERING: Duration = Duration::from_secs(10);
@@ -119,10 +119,10 @@ pub(super) async fn keep_linked(
     offers: mpsc::Sender<Session>,
     refused: Arc<Notify>,
 ) {
-    let (mut last_trouble, mut backoff) = (String::new(), Backoff::default());
+    let (mut last_trouble, mut redial) = (String::new(), Redial::default());
     loop {
         let Err(error) =
-            link(&dialer, &marks, &mut seek, &offers, &mut last_trouble, &mut backoff).await;
+            link(&dialer, &marks, &mut seek, &offers, &mut last_trouble, &mut redial).await;
         let status = error.downcast_ref::<Status>();
         match status.map(Status::code) {
             Some(Code::Ok) => continue,
@@ -134,7 +134,7 @@ pub(super) async fn keep_linked(
             tracing::warn!(coordinator = %dialer.url, "{trouble}");
             last_trouble = trouble;
         }
-        tokio::time::sleep(backoff.after(&error)).await;
+        tokio::time::sleep(redial.after(&error)).await;
     }
 }
 
@@ -144,7 +144,7 @@ async fn link(
     seek: &mut watch::Receiver<pb::Seek>,
     offers: &mpsc::Sender<Session>,
     last_trouble: &mut String,
-    backoff: &mut Backoff,
+    redial: &mut Redial,
 ) -> Result<std::convert::Infallible> {
     let mut line = dialer.dial().await.context("cannot connect")?;
     let (reports, outbound) = mpsc::unbounded_channel();
@@ -154,7 +154,7 @@ async fn link(
         call.metadata_mut().append(SEEN_HEADER, seen);
     }
     let mut orders = line.client.session(call).await?.into_inner();
-    backoff.logged_in();
+    redial.logged_in();
     let (cell, epoch) = loop {
         tokio::select! {
             first = orders.message() => break first?.context("the coordinator hung up")?.into_welcome()?,

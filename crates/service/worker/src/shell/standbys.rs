@@ -8,6 +8,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
+use shardproof_backoff::Backoff;
 use shardproof_digest::Digest;
 use shardproof_protocol::Source;
 
@@ -15,8 +16,7 @@ use super::dial::Dialer;
 use super::fetch::ProxyClient;
 
 /// A standby that fails is left alone for this long, and twice as long after each further failure.
-const FIRST_REST: Duration = Duration::from_secs(2);
-const MOST_DOUBLINGS: u32 = 6;
+const RESTS: Backoff = Backoff { first: Duration::from_secs(2), longest: Duration::from_secs(128) };
 
 pub(super) struct Standbys {
     /// Every coordinator, since any may come to stand by.
@@ -73,7 +73,7 @@ impl Standby {
     /// It is asked for nothing until it has rested, and has then completed a handshake.
     fn rest(self: &Arc<Self>) {
         if !self.is_resting.swap(true, Relaxed) {
-            let pause = FIRST_REST * (1 << self.rests.fetch_add(1, Relaxed).min(MOST_DOUBLINGS));
+            let pause = RESTS.pause(self.rests.fetch_add(1, Relaxed));
             tokio::spawn(Self::wake(Arc::downgrade(self), pause));
         }
     }

@@ -1,58 +1,56 @@
 //! Room for what calls hold in memory, for each tenant and for all of them together.
 
-use std::sync::Arc;
-
 use bytes::Bytes;
 use futures::FutureExt;
+use shardproof_limits::{Limit, Permit, Reserve, Source};
 use shardproof_protocol::api::{ApiError, ErrorCode};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::unconstrained;
 
 use crate::intake::Incoming;
 
 /// What the smallest transfer counts as, so that there are at most 2,048 at once.
-const LEAST_BYTES: u64 = 64 << 10;
+const LEAST_BYTES: u32 = 64 << 10;
 /// Each tenant has so much beside the pool, so that no small call waits for other tenants.
-const RESERVED_BYTES: u32 = 4 << 20;
+const RESERVED_BYTES: u64 = 4 << 20;
 
 /// All tenants' room of one kind. Each kind has its own, since a call may hold one and wait for another.
 pub struct Pool {
-    all: Arc<Semaphore>,
+    all: Limit,
     /// As much again, for the parts of bodies that are still arriving.
-    arriving: Arc<Semaphore>,
+    arriving: Limit,
     each: u64,
 }
 
 impl Pool {
     /// Of so many `bytes`. But a tenant and its spans always leave room for another.
     pub fn new(each: u64, bytes: u64) -> Self {
-        let [all, arriving] = [bytes.max(3 * each) as usize; 2].map(|it| Semaphore::new(it).into());
+        let [all, arriving] = [bytes.max(3 * each); 2].map(Limit::new);
         Self { all, arriving, each }
     }
 
     /// For one more tenant.
     pub fn share(&self) -> Memory {
-        let [own, reserved, parts] =
-            [self.each as usize, RESERVED_BYTES as usize, RESERVED_BYTES as usize]
-                .map(|it| Semaphore::new(it).into());
-        let arriving = [self.arriving.clone(), parts];
-        Memory { most: self.each, own, reserved, pool: self.all.clone(), arriving }
+        Memory {
+            own: Limit::new(self.each).charging(LEAST_BYTES..=self.each as u32),
+            reserve: Reserve::new(RESERVED_BYTES, None),
+            pool: self.all.clone().charging(0..=self.each as u32),
+            arriving: [self.arriving.clone(), Limit::new(RESERVED_BYTES).charging(0..=u32::MAX)],
+        }
     }
 }
 
 /// One tenant's room. Whoever holds some must not wait for more of the same.
 #[derive(Clone)]
 pub struct Memory {
-    most: u64,
-    own: Arc<Semaphore>,
-    reserved: Arc<Semaphore>,
-    pool: Arc<Semaphore>,
+    own: Limit,
+    reserve: Reserve,
+    pool: Limit,
     /// That of the pool, and the tenant's reserve.
-    arriving: [Arc<Semaphore>; 2],
+    arriving: [Limit; 2],
 }
 
 /// Some of that, until it is dropped.
-pub type BodyPermit = [OwnedSemaphorePermit; 2];
+pub type BodyPermit = [Permit; 2];
 
 /// Gives back all but so many bytes.
 pub fn shrink(held: BodyPermit, bytes: u64) -> BodyPermit {
@@ -68,7 +66,7 @@ impl Default for Memory {
 
 impl Memory {
     pub async fn take(&self, bytes: u64) -> BodyPermit {
-        [self.own_room(bytes).await, self.shared_room(bytes).await]
+        [self.own.take(bytes).await, self.shared_room(bytes).await]
     }
 
     /// The next `bytes` of a `body`, which take `growth` times their length. Only those that have come
@@ -79,14 +77,13 @@ impl Memory {
         growth: u64,
         body: &mut Incoming,
     ) -> Result<(Bytes, BodyPermit), ApiError> {
-        let own = self.own_room(bytes * growth).await;
+        let own = self.own.take(bytes * growth).await;
         let mut parts =
-            self.arriving.each_ref().map(|it| it.try_acquire_many(0).expect("it is never closed"));
+            self.arriving.each_ref().map(|it| it.try_take(0).expect("it asks for nothing"));
         // Half-sent bodies that waited for each other would never end, so one that has no room is refused.
         let count = |length: usize| {
             let mut rooms = self.arriving.iter().zip(&mut parts);
-            let found = rooms
-                .find_map(|(room, held)| Some((held, room.try_acquire_many(length as u32).ok()?)));
+            let found = rooms.find_map(|(room, held)| Some((held, room.try_take(length as u64)?)));
             found.map(|(held, more)| held.merge(more)).ok_or_else(|| {
                 let message = "too many large bodies are arriving at once";
                 ApiError::new(ErrorCode::QueueFull, message).retry_after(1000)
@@ -97,23 +94,15 @@ impl Memory {
         Ok((body, [own, shared]))
     }
 
-    fn charge(&self, bytes: u64) -> u32 {
-        bytes.clamp(LEAST_BYTES, self.most) as u32
-    }
-
-    async fn own_room(&self, bytes: u64) -> OwnedSemaphorePermit {
-        self.own.clone().acquire_many_owned(self.charge(bytes)).await.expect("it is never closed")
-    }
-
-    async fn shared_room(&self, bytes: u64) -> OwnedSemaphorePermit {
-        let bytes = self.charge(bytes);
-        let from = |room: &Arc<Semaphore>| room.clone().acquire_many_owned(bytes);
-        let shared = tokio::select! {
-            biased;
-            pooled = from(&self.pool) => pooled,
-            reserved = from(&self.reserved), if bytes <= RESERVED_BYTES => reserved,
-        };
-        shared.expect("it is never closed")
+    async fn shared_room(&self, bytes: u64) -> Permit {
+        let bytes = bytes.max(LEAST_BYTES.into());
+        match self
+            .reserve
+            .or(self.pool.take(bytes), Some(bytes).filter(|&it| it <= RESERVED_BYTES))
+            .await
+        {
+            Source::Pool(room) | Source::Reserve(room, _) => room,
+        }
     }
 
     /// `None` if it would have to wait.

@@ -3,6 +3,7 @@
 use std::io;
 use std::time::Duration;
 
+use shardproof_backoff::Backoff;
 use tonic::{Code, Status};
 
 const FIRST: Duration = Duration::from_millis(150);
@@ -12,14 +13,14 @@ const REFUSALS: [Code; 3] = [Code::Unauthenticated, Code::Aborted, Code::Resourc
 
 /// Pauses double while logins fail, and are random, so that a fleet does not knock all at once.
 #[derive(Default)]
-pub(super) struct Backoff {
-    ceiling: Duration,
+pub(super) struct Redial {
+    failures: u32,
     was_refused: bool,
 }
 
-impl Backoff {
+impl Redial {
     pub fn logged_in(&mut self) {
-        self.ceiling = Duration::ZERO;
+        self.failures = 0;
     }
 
     pub fn after(&mut self, error: &anyhow::Error) -> Duration {
@@ -29,10 +30,12 @@ impl Backoff {
         let is_down = error
             .downcast_ref()
             .is_some_and(|it: &io::Error| it.kind() == io::ErrorKind::ConnectionRefused);
-        self.ceiling = if is_down { FIRST } else { (2 * self.ceiling).clamp(FIRST, LONGEST) };
+        let earlier = if is_down { 0 } else { self.failures };
+        let ceiling = Backoff { first: FIRST, longest: LONGEST }.pause(earlier);
+        self.failures = earlier.saturating_add(1);
         match std::mem::replace(&mut self.was_refused, is_refused) && is_refused {
             true => rand::random_range(LONGEST - FIRST..LONGEST),
-            false => rand::random_range(self.ceiling / 3..self.ceiling),
+            false => rand::random_range(ceiling / 3..ceiling),
         }
     }
 }
@@ -44,14 +47,14 @@ mod tests {
     #[test]
     fn pauses_grow_to_two_seconds_until_a_login_or_a_closed_port() {
         let error = |kind| anyhow::Error::new(io::Error::from(kind)).context("cannot connect");
-        let (mut backoff, cut_off) = (Backoff::default(), error(io::ErrorKind::ConnectionReset));
-        let pauses: Vec<_> = (0..200).map(|_| backoff.after(&cut_off)).collect();
+        let (mut redial, cut_off) = (Redial::default(), error(io::ErrorKind::ConnectionReset));
+        let pauses: Vec<_> = (0..200).map(|_| redial.after(&cut_off)).collect();
         assert!(
             pauses[0] < FIRST && pauses[4..].iter().all(|it| (LONGEST / 3..LONGEST).contains(it))
         );
         assert!(pauses[4..].iter().any(|&it| it != pauses[4]));
-        backoff.logged_in();
-        assert!(backoff.after(&cut_off) < FIRST);
-        assert!((0..9).all(|_| backoff.after(&error(io::ErrorKind::ConnectionRefused)) < FIRST));
+        redial.logged_in();
+        assert!(redial.after(&cut_off) < FIRST);
+        assert!((0..9).all(|_| redial.after(&error(io::ErrorKind::ConnectionRefused)) < FIRST));
     }
 }
