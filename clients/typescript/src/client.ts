@@ -80,14 +80,15 @@ export class Client {
   /**
    * Registers a .r1cs file or a generated circuit, and waits for its keys. `submitInputs` needs a `calculator`, the .wasm file of `circom --wasm`.
    * `witnesses` is the most that a batch will have, up to 4,096. They are then stacked, which saves CPU and gas.
+   * Up to `width` of them share a slot. A proof that is so wide takes less CPU and more gas, which suits spans.
    */
   async register(
     file: string,
-    { chunkSize, scheme, calculator, witnesses }: { chunkSize?: number; scheme?: string; calculator?: string; witnesses?: number } = {},
+    { chunkSize, scheme, calculator, witnesses, width }: { chunkSize?: number; scheme?: string; calculator?: string; witnesses?: number; width?: number } = {},
   ): Promise<CircuitInfo> {
     const body = new Files([await Source.open(file)]);
     const wasm = calculator && new Files([await Source.open(calculator)]);
-    const send = () => this.call<Registration>("POST", "/v1/circuits", { chunk_size: chunkSize, scheme, witnesses }, body);
+    const send = () => this.call<Registration>("POST", "/v1/circuits", { chunk_size: chunkSize, scheme, witnesses, width }, body);
     const isAsAsked = (info: CircuitInfo) => (!scheme || scheme === info.scheme) && (!chunkSize || chunkSize === 2 ** info.log_chunk);
     let [circuit, sends] = [await send(), 1];
     while (circuit.state !== "ready") {

@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use shardproof_circuit::{Circuit, Conversion, R1csChoice, R1csLayout};
 use shardproof_gnark::System;
 use shardproof_noir::Form;
-use shardproof_prover::{Scheme, key_conversion};
+use shardproof_prover::{Scheme, Slotting, key_conversion};
 use shardproof_verifier::MAX_STACKED_WITNESSES;
 
 use crate::progress;
@@ -20,6 +20,13 @@ pub struct LayoutOptions {
     /// far as the setup reaches, and then costs gas only for its public inputs.
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=i64::from(MAX_STACKED_WITNESSES)))]
     pub witnesses: u16,
+    // With 4, a full proof takes the workers a quarter to a half less CPU, and the setup and the
+    // bases are a quarter as large. Off, since each step of width costs about 41,000 gas. Turn it on
+    // for spans, whose batches share that gas. See journal/width.md.
+    /// Let up to so many of them share a slot. A proof that is so wide takes less CPU and more gas,
+    /// which suits spans. `shardproof inspect` compares widths.
+    #[arg(long, default_value_t = 1, requires = "witnesses", value_parser = clap::value_parser!(u8).range(1..=Slotting::MAX_WIDTH as i64))]
+    pub width: u8,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -41,6 +48,24 @@ enum Layout {
 }
 
 impl LayoutOptions {
+    pub fn slotting(&self) -> Slotting {
+        Slotting::of(Some(self.witnesses), Some(self.width))
+    }
+
+    /// Says so if a key for so many rows has fewer slots than were asked.
+    pub fn note_slots(&self, log_rows: u8, slots: u16) {
+        let wanted = self.slotting().log_slots();
+        if slots < 1 << wanted {
+            tracing::info!(
+                "{} witnesses will lie side by side, and each of those costs gas: only a new key, from \
+                 powers of tau for 2^{} rows, could have {} slots",
+                self.witnesses.div_ceil(slots),
+                log_rows + wanted,
+                1 << wanted,
+            );
+        }
+    }
+
     /// What a Noir program is lowered to, unless that is left to its costs.
     pub fn form(&self) -> Option<Form> {
         match self.layout? {

@@ -248,6 +248,29 @@ fn one_key_proves_any_batch_up_to_its_witnesses_and_the_proof_grows_with_their_l
 }
 
 #[test]
+fn inspect_foretells_what_a_width_saves_and_costs() {
+    let folder = Folder(Scratch::new());
+    let json = |arguments: &str| -> serde_json::Value {
+        serde_json::from_str(&folder.run(&format!("{arguments} --json"), 0)).unwrap()
+    };
+    folder.run("generate --kind random --gates 100 --out .", 0);
+    let widths = json("inspect --circuit circuit --witnesses 16")["widths"].take();
+    let figures = |name| [0, 1, 2, 3].map(|at| widths[at][name].as_f64().unwrap());
+    assert_eq!(figures("side_by_side"), [1.0, 2.0, 4.0, 8.0]);
+    assert!(figures("gas").is_sorted_by(|a, b| a < b) && figures("cpu_s")[1] < figures("cpu_s")[0]);
+    let told = json("inspect --circuit circuit --witnesses 16 --width 4");
+    assert_eq!((&told["gas"], &told["widths"]), (&widths[2]["gas"], &widths));
+
+    folder.run("setup --gates 2^12 --insecure-seed 1 --scheme powers --out srs", 0);
+    let keys = json(&format!("{KEYGEN} --witnesses 16 --width 4"));
+    assert_eq!(keys["slots"], 4);
+    assert_eq!(4 * keys["rows"].as_u64().unwrap(), 1 << told["ptau_power"].as_u64().unwrap());
+    folder.run(&format!("{PROVE}{}", " --witness 0.wtns".repeat(15)), 0);
+    folder.run(VERIFY, 0);
+    assert_eq!(told["proof_bytes"], folder.read("proof").len());
+}
+
+#[test]
 fn keygen_keeps_a_key_with_one_slot_and_refuses_more_witnesses_than_the_setup_serves() {
     let folder = Folder(Scratch::new());
     folder.run("setup --gates 2^8 --insecure-seed 1 --scheme powers --out srs", 0);

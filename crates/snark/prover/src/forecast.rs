@@ -31,17 +31,17 @@ pub struct Forecast {
 }
 
 impl Forecast {
-    /// The relation must allow the stacking's width. Each witness
+    /// One for each of the `stackings`, whose widths the relation must allow. Each witness
     /// is taken to be like `sample`, or else to have only values of full size.
     pub fn of(
         circuit: &Circuit,
-        stacking: Stacking,
+        stackings: &[Stacking],
         log_chunk: u8,
         sample: Option<&Witness>,
-    ) -> Result<Self, SliceError> {
+    ) -> Result<Vec<Self>, SliceError> {
         let layout =
-            circuit.relation().layout(stacking.width.into()).expect("the width is allowed");
-        let (mut carried, mut nanoseconds, mut bytes) = (Carried::default(), 0.0, 0);
+            |it: &Stacking| circuit.relation().layout(it.width.into()).expect("it is allowed");
+        let (mut carried, mut times, mut bytes) = (Carried::default(), Vec::new(), 0);
         cut(circuit, log_chunk, |_, shards| {
             let at_most =
                 |it: &Shard| packing::max_bytes((it.given.len() + it.listing.len()) as u64);
@@ -54,14 +54,19 @@ impl Forecast {
             let time = |shard| {
                 let values =
                     sample.map(|witness| carried.all_values(shard, witness)).transpose()?;
-                Ok(chunk_nanoseconds(shard, layout, stacking.log_lanes, values.as_deref()))
+                let each =
+                    |it| chunk_nanoseconds(shard, layout(it), it.log_lanes, values.as_deref());
+                Ok(Vec::from_iter(stackings.iter().map(each)))
             };
-            nanoseconds += shards.par_iter().map(time).sum::<Result<f64, SliceError>>()?;
+            times.extend(shards.par_iter().map(time).collect::<Result<Vec<_>, SliceError>>()?);
             Ok::<_, SliceError>(())
         })?;
-        let slice_bytes = bytes * u64::from(stacking.witnesses);
-        nanoseconds *= stacking.groups() as f64;
-        Ok(Self { cpu: Duration::from_nanos(nanoseconds as u64), slice_bytes })
+        let sum_up = |(at, stacking): (usize, &Stacking)| {
+            let nanoseconds = times.iter().map(|it| it[at]).sum::<f64>() * stacking.groups() as f64;
+            let slice_bytes = bytes * u64::from(stacking.witnesses);
+            Self { cpu: Duration::from_nanos(nanoseconds as u64), slice_bytes }
+        };
+        Ok(stackings.iter().enumerate().map(sum_up).collect())
     }
 }
 

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use shardproof_digest::Digest;
-use shardproof_prover::{CutKey, Price, Scheme};
+use shardproof_prover::{CutKey, Price, Scheme, Slotting};
 use shardproof_relation::limits::MAX_WITNESSES;
 use utoipa::ToSchema;
 
@@ -93,12 +93,15 @@ impl CircuitInfo {
         }
     }
 
-    /// The id that a file with this hash gets when it is first registered for so many witnesses.
-    pub fn first_id(file: Digest, witnesses: usize) -> Digest {
-        match witnesses {
-            1 => file,
-            several => Digest::of(format!("{file} for {several} witnesses").as_bytes()),
-        }
+    /// The id that a file with this hash gets when it is first registered so.
+    pub fn first_id(file: Digest, asked: Slotting) -> Digest {
+        let (witnesses, slots) = (asked.witnesses, 1 << asked.log_slots());
+        let name = match witnesses {
+            1 => return file,
+            _ if asked.is_wide() => format!("{file} for {witnesses} witnesses in {slots} slots"),
+            _ => format!("{file} for {witnesses} witnesses"),
+        };
+        Digest::of(name.as_bytes())
     }
 
     /// The most witnesses of a batch, if each has so many public inputs. Calls, records and proofs

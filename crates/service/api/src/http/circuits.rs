@@ -41,11 +41,14 @@ struct Cut {
     /// The most witnesses that a batch will have, up to 4,096. Under powers of tau they are stacked, as far
     /// as the setup reaches. Each number above 1 gives another id, and may give another verifying key.
     witnesses: Option<u16>,
+    /// Up to so many of them share a slot, from 1 to 64. A proof that is so wide takes less CPU and more
+    /// gas, which suits spans. It gives another id and another verifying key.
+    width: Option<u8>,
 }
 
 impl From<Cut> for Wishes {
-    fn from(Cut { chunk_size, scheme, witnesses }: Cut) -> Self {
-        Self { scheme, chunk_size, witnesses }
+    fn from(Cut { chunk_size, scheme, witnesses, width }: Cut) -> Self {
+        Self { scheme, chunk_size, witnesses, width }
     }
 }
 

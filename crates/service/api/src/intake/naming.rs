@@ -5,14 +5,15 @@
 //! *successor* once its setup is [replaced](super::setups), and a *recut* for each other chunk size.
 //! A recut has the same verifying key, and gives the same proofs.
 //!
-//! A file that is registered for several witnesses has another first id for each number of them.
+//! A file that is registered for several witnesses has another first id for each number of them, and
+//! for each width that leaves it fewer slots.
 
 use std::sync::Arc;
 
 use shardproof_coordinator::{Leader, ledger::Ledger, records};
 use shardproof_digest::Digest;
 use shardproof_protocol::api::{ApiError, CircuitInfo};
-use shardproof_prover::{Cut, CutKey, MAX_LOG_CHUNK, Scheme};
+use shardproof_prover::{Cut, CutKey, MAX_LOG_CHUNK, Scheme, Slotting};
 use shardproof_verifier::MAX_STACKED_WITNESSES;
 
 use super::{bad_request, setups::Setups};
@@ -26,17 +27,19 @@ pub struct Wishes {
     pub chunk_size: Option<u64>,
     /// The most that a batch will have.
     pub witnesses: Option<u16>,
+    /// So many of them may share a slot.
+    pub width: Option<u8>,
 }
 
 impl Wishes {
     /// The id from which all the file's others follow.
     pub fn root(self, file: Digest) -> Digest {
-        CircuitInfo::first_id(file, self.witnesses())
+        CircuitInfo::first_id(file, self.slotting())
     }
 
-    /// One by default.
-    pub fn witnesses(self) -> usize {
-        self.witnesses.map_or(1, usize::from)
+    /// One witness by default, and a slot for each.
+    pub fn slotting(self) -> Slotting {
+        Slotting::of(self.witnesses, self.width)
     }
 
     /// Refuses what no circuit can have.
@@ -44,11 +47,18 @@ impl Wishes {
         let is_odd = |size: u64| !size.is_power_of_two() || size > 1 << MAX_LOG_CHUNK;
         Err(bad_request(if self.chunk_size.is_some_and(is_odd) {
             format!("a chunk size is a power of two, up to 2^{MAX_LOG_CHUNK}")
-        } else if !(1..=MAX_STACKED_WITNESSES.into()).contains(&self.witnesses()) {
+        } else if !(1..=MAX_STACKED_WITNESSES.into()).contains(&self.slotting().witnesses) {
             format!("a circuit is registered for 1 to {MAX_STACKED_WITNESSES} witnesses")
         } else {
-            return Ok(());
+            return self.check_width();
         }))
+    }
+
+    /// A wrong one could pass for another, and so name a circuit that the tenant has.
+    pub fn check_width(self) -> Result<(), ApiError> {
+        let (width, most) = (self.slotting().width, Slotting::MAX_WIDTH);
+        let refusal = || bad_request(format!("a width is 1 to {most}"));
+        (1..=most).contains(&width).then_some(()).ok_or_else(refusal)
     }
 }
 

@@ -6,7 +6,7 @@ use shardproof_circuit::{Circuit, Conversion, Error, R1csChoice, R1csLayout};
 use shardproof_coordinator::records::Cut;
 use shardproof_digest::Digest;
 use shardproof_protocol::api::{ApiError, CircuitInfo, ErrorCode};
-use shardproof_prover::{Appetite, ChunksMade, Setup, key_conversion, log_rows};
+use shardproof_prover::{Appetite, ChunksMade, Setup, Slotting, key_conversion, log_rows};
 
 use super::bad_request;
 use super::keygen::{Budget, Revoked};
@@ -22,14 +22,13 @@ pub struct Reader<'a> {
     pub spool: &'a Arc<Spool>,
     /// The layout should fit it.
     pub setup: &'a Setup,
-    /// The most that a batch will have.
-    pub witnesses: usize,
+    pub asked: Slotting,
     pub max_public_inputs: u32,
 }
 
 impl Reader<'_> {
     pub async fn open(&self, choice: R1csChoice) -> Result<Circuit, ApiError> {
-        let (path, witnesses) = (self.spool.path().to_owned(), self.witnesses);
+        let (path, witnesses) = (self.spool.path().to_owned(), self.asked.witnesses);
         let setup = (self.setup.scheme(), self.setup.log_rows());
         let price = self.budget.run(0, 1, self.revoked, || Circuit::opening_bytes(path, MAX_TERMS));
         let (bytes, spool) = (price.await?.map_err(refusal)?, self.spool.clone());
@@ -49,7 +48,8 @@ impl Reader<'_> {
                  make their hash public instead"
             )));
         }
-        let (witnesses, room) = (self.witnesses, CircuitInfo::room_for_witnesses(public as usize));
+        let (witnesses, room) =
+            (self.asked.witnesses, CircuitInfo::room_for_witnesses(public as usize));
         if witnesses > room {
             return Err(bad_request(format!(
                 "with {public} public inputs each, a batch has at most {room} witnesses, and not \
@@ -64,7 +64,7 @@ impl Reader<'_> {
         let circuit = self.open(choice).await?;
         let log_slots =
             (self.setup.check_size(log_rows(&circuit), circuit.gates())).and_then(|()| {
-                self.setup.log_slots(circuit.relation(), log_rows(&circuit), self.witnesses)
+                self.setup.log_slots(circuit.relation(), log_rows(&circuit), self.asked)
             });
         Ok((circuit, log_slots.map_err(refusal)?))
     }

@@ -184,6 +184,7 @@ impl Registrar {
         file: Digest,
         wishes: Wishes,
     ) -> Standing {
+        wishes.check_width()?;
         let (id, _) = current(leader, &self.setups, tenant, file, wishes).await?;
         let loss = match self.status(leader, tenant, id, true).await {
             Ok(Registration::Ready(info)) => {
@@ -360,9 +361,9 @@ impl Registrar {
         spool: &Arc<Spool>,
         setup: &Setup,
     ) -> Result<(Circuit, u8), ApiError> {
-        let (budget, witnesses) = (&self.budget, wishes.witnesses());
+        let (budget, asked) = (&self.budget, wishes.slotting());
         let max_public_inputs = self.max_public_inputs;
-        let reader = Reader { budget, revoked, spool, setup, witnesses, max_public_inputs };
+        let reader = Reader { budget, revoked, spool, setup, asked, max_public_inputs };
         let settled = settled_layout(leader, &self.setups, tenant, wishes.root(*file), *id).await?;
         let (circuit, log_slots) = match settled {
             Settled::Nothing => reader.anew(R1csChoice::default()).await?,
@@ -431,7 +432,7 @@ impl Registrar {
         let (cut, wishes) = (Cut { relation, gates, log_slots, log_chunk: 0 }, order.wishes);
         let log_chunk = match earlier {
             Some(cut) => cut.log_chunk,
-            None => choose_cut(leader, cut, wishes.witnesses(), wishes.chunk_size).await?,
+            None => choose_cut(leader, cut, wishes.slotting().witnesses, wishes.chunk_size).await?,
         };
         let size = Cut { log_chunk, ..cut }.into();
         leader.may_add_circuit(&order.tenant, order.id, size).await?;

@@ -5,7 +5,9 @@ use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use shardproof_circuit::{Circuit, R1csChoice, R1csLayout, Witness, tables};
 use shardproof_noir::Form;
-use shardproof_prover::{Forecast, Scheme, choose_stacking, log_rows, log_slots, narrowed};
+use shardproof_prover::{
+    Forecast, Scheme, Slotting, choose_stacking, log_rows, log_slots, narrowed,
+};
 use shardproof_verifier::opening::{OpeningKey, powers};
 use shardproof_verifier::{
     ContractForm, G1Affine, G2Affine, MAX_LOG_ENTRIES, MAX_TRANSACTION_GAS, Proof, VerifyingKey,
@@ -17,6 +19,9 @@ use crate::layout::{self, LayoutOptions};
 use crate::noir;
 use crate::output::{Outcome, Output};
 use crate::size;
+
+/// Those that are compared.
+const WIDTHS: [usize; 4] = [1, 2, 4, 8];
 
 /// Say what a circuit will cost, before any setup or key exists.
 #[derive(clap::Args)]
@@ -70,6 +75,18 @@ struct Costs {
     gas: usize,
     contract_bytes: usize,
     parts_to_deploy_first: usize,
+    /// The same proof under keys of several widths. Empty if it can have only one.
+    widths: Vec<AtWidth>,
+}
+
+#[derive(Clone, Copy, Serialize)]
+struct AtWidth {
+    /// As `--width` takes it.
+    side_by_side: u8,
+    ptau_power: u8,
+    cpu_s: f64,
+    proof_bytes: usize,
+    gas: usize,
 }
 
 pub fn run(mut args: Args, output: Output) -> Result<Outcome> {
@@ -137,27 +154,43 @@ fn survey(args: &Args, form: Option<Form>) -> Result<Result<(Circuit, Vec<Costs>
 
 impl Costs {
     fn of(circuit: &Circuit, sample: Option<&Witness>, args: &Args) -> Result<Self> {
-        let (relation, witnesses) = (circuit.relation(), args.layout.witnesses.into());
-        let log_slots =
-            log_slots((args.scheme, MAX_LOG_ENTRIES), relation, log_rows(circuit), witnesses)?;
-        let key = VerifyingKey { log_slots, ..key_without_points(circuit, args.scheme) };
-        let stacking =
-            choose_stacking(relation, log_slots, witnesses).context("too many witnesses")?;
-        let log_chunk = narrowed(args.chunk_size.ilog2() as u8, circuit.relation().alone());
-        let forecast = Forecast::of(circuit, stacking, log_chunk.min(key.log_rows), sample)?;
-        let form = ContractForm::of(&key);
+        let (relation, asked) = (circuit.relation(), args.layout.slotting());
+        let proof = |width| {
+            let (setup, asked) = ((args.scheme, MAX_LOG_ENTRIES), Slotting { width, ..asked });
+            let log_slots = log_slots(setup, relation, log_rows(circuit), asked)?;
+            let key = VerifyingKey { log_slots, ..key_without_points(circuit, args.scheme) };
+            let stacking = choose_stacking(relation, log_slots, asked.witnesses);
+            anyhow::Ok((key, stacking.context("too many witnesses")?))
+        };
+        let mut others = Vec::from_iter(WIDTHS.into_iter().filter_map(|width| proof(width).ok()));
+        others.dedup_by_key(|it| it.1.width);
+        let (keys, stackings): (Vec<_>, Vec<_>) =
+            [proof(asked.width)?].into_iter().chain(others).unzip();
+        let (key, log_chunk) =
+            (&keys[0], narrowed(args.chunk_size.ilog2() as u8, relation.alone()));
+        let forecasts = Forecast::of(circuit, &stackings, log_chunk.min(key.log_rows), sample)?;
+        let at_width = |at: usize| AtWidth {
+            side_by_side: stackings[at].width,
+            ptau_power: keys[at].log_entries().max(1),
+            cpu_s: forecasts[at].cpu.as_secs_f64(),
+            proof_bytes: Proof::encoded_len(&keys[at], stackings[at]).unwrap_or(0),
+            gas: ContractForm::of(&keys[at]).gas(&keys[at], stackings[at]),
+        };
+        let AtWidth { side_by_side, ptau_power, cpu_s, proof_bytes, gas } = at_width(0);
+        let form = ContractForm::of(key);
         Ok(Self {
             layout: layout_name(&key.relation),
             gates: circuit.gates(),
             rows: 1 << key.log_rows,
-            width: key.layout(stacking.width.into()).map_or(0, |columns| columns.width()),
-            ptau_power: key.log_entries().max(1),
-            cpu_s: forecast.cpu.as_secs_f64(),
-            upload_bytes: forecast.slice_bytes,
-            proof_bytes: Proof::encoded_len(&key, stacking).unwrap_or(0),
-            gas: form.gas(&key, stacking),
-            contract_bytes: form.bytes(&key),
-            parts_to_deploy_first: form.parts(&key),
+            width: key.layout(side_by_side.into()).map_or(0, |columns| columns.width()),
+            ptau_power,
+            cpu_s,
+            upload_bytes: forecasts[0].slice_bytes,
+            proof_bytes,
+            gas,
+            contract_bytes: form.bytes(key),
+            parts_to_deploy_first: form.parts(key),
+            widths: (1..keys.len()).filter(|_| keys.len() > 2).map(at_width).collect(),
         })
     }
 }
@@ -179,10 +212,25 @@ fn key_without_points(circuit: &Circuit, scheme: Scheme) -> VerifyingKey {
     }
 }
 
+/// Its label, and its figure in a column.
+type Line<T> = (&'static str, fn(&T) -> String);
+
+fn table<'a, T: 'a>(
+    f: &mut fmt::Formatter,
+    lines: &[Line<T>],
+    columns: impl Iterator<Item = &'a T> + Clone,
+) -> fmt::Result {
+    for (label, figure) in lines {
+        write!(f, "{label:24}")?;
+        columns.clone().try_for_each(|column| write!(f, "{:>12}", figure(column)))?;
+        writeln!(f)?;
+    }
+    writeln!(f)
+}
+
 impl Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        type Figure = fn(&Costs) -> String;
-        let lines: [(&str, Figure); 10] = [
+        let lines: [Line<Costs>; 10] = [
             ("layout", |it| it.layout.into()),
             ("rows", |it| it.gates.to_string()),
             ("rows with padding", |it| it.rows.to_string()),
@@ -194,15 +242,20 @@ impl Display for Report {
             ("gas, about", |it| it.gas.to_string()),
             ("contract, bytes, about", |it| it.contract_bytes.to_string()),
         ];
-        for (label, figure) in lines {
-            write!(f, "{label:24}")?;
-            for costs in [&self.chosen].into_iter().chain(&self.other_layouts) {
-                write!(f, "{:>12}", figure(costs))?;
-            }
-            writeln!(f)?;
-        }
+        table(f, &lines, [&self.chosen].into_iter().chain(&self.other_layouts))?;
         let Self { scheme, witnesses, public_inputs, witness_bytes, .. } = self;
-        writeln!(f, "\nThese are for --scheme {scheme} and --witnesses {witnesses}.")?;
+        if !self.chosen.widths.is_empty() {
+            let lines: [Line<AtWidth>; 5] = [
+                ("--width", |it| it.side_by_side.to_string()),
+                ("least .ptau power", |it| it.ptau_power.to_string()),
+                ("CPU seconds, about", |it| format!("{:.2}", it.cpu_s)),
+                ("proof, bytes", |it| it.proof_bytes.to_string()),
+                ("gas, about", |it| it.gas.to_string()),
+            ];
+            table(f, &lines, self.chosen.widths.iter())?;
+            writeln!(f, "The widths are for the first layout. A span's batches share its gas.")?;
+        }
+        writeln!(f, "These are for --scheme {scheme} and --witnesses {witnesses}.")?;
         writeln!(
             f,
             "A witness has {public_inputs} public inputs, and its file {witness_bytes} bytes."

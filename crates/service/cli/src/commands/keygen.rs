@@ -45,21 +45,14 @@ pub fn run(mut args: Args, output: Output) -> Result<Outcome> {
     let witnesses = usize::from(args.layout.witnesses);
     let log_slots = match earlier {
         Some(key) if key.log_slots == 0 && witnesses <= key.max_witnesses() => 0,
-        _ => setup.log_slots(circuit.relation(), log_rows(&circuit), witnesses)?,
+        _ => setup.log_slots(circuit.relation(), log_rows(&circuit), args.layout.slotting())?,
     };
     let bar = progress::bar("making the keys", circuit.gates());
     let key = Keys::generate(&setup, &circuit, log_slots, &args.out, |rows| bar.inc(rows))
         .with_context(|| format!("cannot make keys in {}", args.out.display()))?
         .verifying;
     drop(bar);
-    if witnesses > 1 << log_slots {
-        tracing::info!(
-            "{} witnesses will lie side by side, and each of those costs gas: a new key, from powers \
-             of tau for 2^{} rows, could give them slots of their own",
-            witnesses.div_ceil(1 << log_slots),
-            u32::from(key.log_rows) + witnesses.next_power_of_two().ilog2(),
-        );
-    }
+    args.layout.note_slots(key.log_rows, 1 << log_slots);
     tracing::info!("{}", describe_gas(&key, args.layout.witnesses));
     let (gates, source, digest) = (circuit.gates(), Provenance::of_own_key(&key), key_digest(&key));
     output.yes(

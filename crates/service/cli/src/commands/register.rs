@@ -64,11 +64,12 @@ pub fn run(mut args: Args, output: Output) -> Result<Outcome> {
     args.calculator.as_deref().map(files::read_calculator).transpose()?;
     let _lowered = noir::lower(&mut args.circuit, args.layout.form())?;
     let (info, key) = args.service.call(async |client| {
-        let Sending { converted, witnesses } =
+        let Sending { converted, asked } =
             Sending::choose(&client, &args.circuit, &args.layout, args.scheme).await?;
-        let witnesses = (witnesses > 1).then_some(witnesses);
+        let witnesses = (asked.witnesses > 1).then_some(args.layout.witnesses);
+        let width = asked.is_wide().then_some(args.layout.width);
         let options =
-            RegisterOptions { scheme: args.scheme, chunk_size: args.chunk_size, witnesses };
+            RegisterOptions { scheme: args.scheme, chunk_size: args.chunk_size, witnesses, width };
         let file = converted.as_deref().unwrap_or(&args.circuit);
         let bar = progress::bar("registering", 1);
         let show = |registration: &Registration| {
@@ -114,14 +115,7 @@ pub fn run(mut args: Args, output: Output) -> Result<Outcome> {
         "{gates} gates, in {chunks} chunks of 2^{}, with keys from {source}",
         info.log_chunk
     );
-    if args.layout.witnesses > info.slots {
-        tracing::info!(
-            "{} witnesses will lie side by side, and each of those costs gas: only a new key, from \
-             powers of tau for 2^{} rows, could stack them all",
-            args.layout.witnesses.div_ceil(info.slots),
-            u32::from(info.log_rows) + args.layout.witnesses.next_power_of_two().ilog2(),
-        );
-    }
+    args.layout.note_slots(info.log_rows, info.slots);
     tracing::info!("{}", describe_gas(&key, args.layout.witnesses));
     source.warn();
     output.yes(&info, info.id)

@@ -14,7 +14,7 @@ use crate::common::Folder;
 use crate::service::{SMALL, Service};
 
 fn under(scheme: Option<Scheme>, chunk_size: Option<u64>) -> RegisterOptions {
-    RegisterOptions { scheme, chunk_size, witnesses: None }
+    RegisterOptions { scheme, chunk_size, ..<_>::default() }
 }
 
 #[tokio::test]

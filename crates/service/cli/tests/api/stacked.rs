@@ -31,8 +31,18 @@ impl Service {
         witnesses: u16,
         chunk_size: u64,
     ) -> Result<CircuitInfo, Error> {
+        self.register_wide(witnesses, None, chunk_size).await
+    }
+
+    async fn register_wide(
+        &self,
+        witnesses: u16,
+        width: Option<u8>,
+        chunk_size: u64,
+    ) -> Result<CircuitInfo, Error> {
         let options = RegisterOptions {
             witnesses: Some(witnesses),
+            width,
             chunk_size: Some(chunk_size),
             scheme: None,
         };
@@ -110,4 +120,40 @@ async fn a_recut_and_a_mended_key_keep_their_slots_under_a_larger_setup() {
     service.cluster.fleet.add(vec![Role::Worker]).unwrap();
     service.submit_all(0, &service.witnesses(&statements), Slicing::Auto).await;
     service.proved_all(0, &statements).await;
+}
+
+#[tokio::test]
+async fn a_width_gives_a_key_of_its_own_which_outlasts_loss_retirement_and_a_recut() {
+    let (mut service, narrow) = Service::stacked(Shape { log_gates: 12, ..SMALL }, 16).await;
+    let info = service.register_wide(16, Some(4), 1 << 7).await.unwrap();
+    assert_eq!((narrow.slots, info.slots), (16, 4));
+    assert_eq!(service.register_wide(16, Some(1), 1 << 7).await.unwrap(), narrow);
+    assert_eq!(service.register_wide(16, Some(5), 1 << 7).await.unwrap(), info);
+    for width in [0, 65] {
+        assert_eq!(
+            code(service.register_wide(16, Some(width), 1 << 7).await),
+            ErrorCode::BadRequest
+        );
+    }
+    let key = service.alice.verifying_key(info.id).await.unwrap();
+
+    let coordinator = &service.cluster.coordinators[0].process;
+    coordinator.kill();
+    for blob in [keys::key, keys::cut_key_copy].map(|name| name(info.cut_key.unwrap())) {
+        fs::remove_file(service.blob(&blob)).unwrap();
+    }
+    coordinator.restart().unwrap();
+    assert_eq!(service.register_wide(16, Some(4), 1 << 7).await.unwrap(), info);
+    service.alice.retire(info.id).await.unwrap();
+    assert_eq!(service.register_wide(16, Some(4), 1 << 7).await.unwrap(), info);
+    let recut = service.register_wide(16, Some(4), 1 << 6).await.unwrap();
+    assert!(recut.id != info.id && service.alice.verifying_key(recut.id).await.unwrap() == key);
+    assert_eq!(service.register_for(16, 1 << 7).await.unwrap(), narrow);
+
+    service.circuit = info.id;
+    for ((batch, count), slicing) in (0..).zip([16, 4, 9]).zip(Slicing::ALL.repeat(2)) {
+        let statements = Vec::from_iter(0..count);
+        service.submit_all(batch, &service.witnesses(&statements), slicing).await;
+        service.proved_all(batch, &statements).await;
+    }
 }

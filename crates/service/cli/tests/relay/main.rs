@@ -19,6 +19,7 @@ mod stalls;
 mod upgrade;
 mod waiting;
 mod watching;
+mod width;
 
 use rig::{Rig, eventually, said};
 use serde_json::json;

@@ -15,6 +15,7 @@ use shardproof_digest::Digest;
 use shardproof_lab::cluster::{Cluster, ClusterConfig, Role};
 use shardproof_lab::one_machine::OneMachine;
 use shardproof_lab::process::{Launch, Process, free_port};
+use shardproof_prover::Scheme;
 use shardproof_verifier::encoding::scalar_word;
 use shardproof_verifier::{Fr, format_public, solidity_verifier};
 use tempfile::TempDir;
@@ -218,27 +219,33 @@ impl Rig {
 
     /// With no workers, and two coordinators on etcd and Garage.
     pub async fn start_replicated(gates: u64) -> Self {
-        Self::start_with(Anvil::start, gates, 0, (2, 1)).await
+        Self::start_with(Anvil::start, (Scheme::Pst, gates), 0, (2, 1)).await
     }
 
     /// The same with two cells. Another tenant has the first.
     pub async fn start_in_the_second_cell() -> Self {
-        Self::start_with(Anvil::start, 4 * GATES, 0, (2, 2)).await
+        Self::start_with(Anvil::start, (Scheme::Pst, 4 * GATES), 0, (2, 2)).await
+    }
+
+    /// With no workers, powers of tau for four slots, and so many cells and coordinators.
+    pub async fn start_with_slots(cells: u32) -> Self {
+        Self::start_with(Anvil::start, (Scheme::Powers, 4 * GATES), 0, (cells as usize, cells))
+            .await
     }
 
     async fn start_on(node: impl AsyncFn(&Path) -> Anvil, gates: u64, workers: usize) -> Self {
-        Self::start_with(node, gates, workers, (1, 1)).await
+        Self::start_with(node, (Scheme::Pst, gates), workers, (1, 1)).await
     }
 
     async fn start_with(
         node: impl AsyncFn(&Path) -> Anvil,
-        gates: u64,
+        (scheme, gates): (Scheme, u64),
         workers: usize,
         (coordinators, cells): (usize, u32),
     ) -> Self {
         let folder = tempfile::tempdir().unwrap();
         let (dir, binary) = (folder.path(), Path::new(BINARY));
-        let setup = OneMachine::new(binary, dir).setup(gates).unwrap();
+        let setup = OneMachine::new(binary, dir).setup_under(scheme, gates).unwrap();
         let config = ClusterConfig::new(
             binary,
             dir,

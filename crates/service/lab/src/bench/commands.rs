@@ -14,6 +14,7 @@ use shardproof_client::{CircuitInfo, ClientConfig, RegisterOptions, Slicing, Sub
 use shardproof_digest::Digest;
 use shardproof_protocol::Address;
 use shardproof_protocol::api::VerdictSummary;
+use shardproof_prover::Slotting;
 use shardproof_verifier::Fr;
 use tempfile::TempDir;
 use tokio::process::Command;
@@ -83,7 +84,7 @@ impl CommandLineTenant {
         name: &str,
         commands: Commands,
         workload: &Workload,
-        RegisterOptions { chunk_size, witnesses, .. }: RegisterOptions,
+        RegisterOptions { chunk_size, witnesses, width, .. }: RegisterOptions,
     ) -> Result<Self> {
         #[derive(Deserialize)]
         struct Jobs {
@@ -91,18 +92,18 @@ impl CommandLineTenant {
         }
         let (folder, observer) = (TempDir::new()?, Observer::new(commands.config.clone())?);
         let file = Digest::of_files([workload.circuit.clone()])?;
-        let path = format!(
-            "/v1/circuits/{}",
-            CircuitInfo::first_id(file, witnesses.map_or(1, usize::from))
-        );
+        let path =
+            format!("/v1/circuits/{}", CircuitInfo::first_id(file, Slotting::of(witnesses, width)));
         // Registering again would have the service check every key, for a minute at full size.
         let circuit: Registered = match observer.get(&path).await {
             Ok(known) if chunk_size.is_none() => known,
             _ => {
                 let cut = chunk_size.map(|size| format!("--chunk-size {size}"));
                 let stack = witnesses.map(|most| format!(" --witnesses {most}"));
-                let register =
-                    format!("register {}{}", cut.unwrap_or_default(), stack.unwrap_or_default());
+                let wide = width.map(|most| format!(" --width {most}"));
+                let register = String::from_iter(
+                    [Some("register ".into()), cut, stack, wide].into_iter().flatten(),
+                );
                 commands.run(&register, &[("--circuit", &workload.circuit)]).await?
             }
         };

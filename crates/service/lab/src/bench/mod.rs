@@ -31,7 +31,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use shardproof_client::{Client, ClientConfig};
+use shardproof_client::{Client, ClientConfig, RegisterOptions};
 use shardproof_digest::Digest;
 use shardproof_local::tenants::tenant_names;
 
@@ -155,7 +155,8 @@ pub async fn run(options: Options, binary: &Path, dir: &Path) -> Result<Report> 
     if options.check_local {
         let machine = OneMachine::new(binary, dir);
         let setup = machine.setup_under(options.scheme, options.setup_gates(workload.gates))?;
-        machine.keygen_for(options.registration().witnesses, &setup, circuit)?;
+        let RegisterOptions { witnesses, width, .. } = options.registration();
+        machine.keygen_for((witnesses, width), &setup, circuit)?;
         compare_with_one_machine(&mut report, &machine, &roster, dir)?;
     }
     if options.linger {

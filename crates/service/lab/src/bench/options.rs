@@ -9,7 +9,7 @@ use shardproof_circuit::size;
 use shardproof_client::RegisterOptions;
 use shardproof_client::Slicing;
 use shardproof_protocol::api::MAX_CELLS;
-use shardproof_prover::Scheme;
+use shardproof_prover::{Scheme, Slotting};
 
 use super::arrivals::Shares;
 use super::network::{self, Network};
@@ -102,6 +102,9 @@ pub struct Options {
     /// Gates in a chunk [default: the coordinator's choice].
     #[arg(long, value_parser = size::parse::<u64>)]
     pub chunk_size: Option<u64>,
+    /// With --scheme powers, up to so many of a batch's --witnesses share a slot, as in `register`.
+    #[arg(long)]
+    pub width: Option<u8>,
     /// The commitment scheme: pst or powers. With --join, that of the cluster, for --check-local.
     #[arg(long, default_value_t = Scheme::Pst)]
     pub scheme: Scheme,
@@ -291,12 +294,14 @@ impl Options {
     pub(super) fn registration(&self) -> RegisterOptions {
         let witnesses =
             Some(self.workload.witnesses).filter(|&it| it > 1 && self.scheme == Scheme::Powers);
-        RegisterOptions { scheme: None, chunk_size: self.chunk_size, witnesses }
+        let width = witnesses.and(self.width);
+        RegisterOptions { scheme: None, chunk_size: self.chunk_size, witnesses, width }
     }
 
     /// What the setup must serve for a circuit of so many gates.
     pub(super) fn setup_gates(&self, gates: u64) -> u64 {
-        gates * self.registration().witnesses.map_or(1, u64::from).next_power_of_two()
+        let RegisterOptions { witnesses, width, .. } = self.registration();
+        gates << Slotting::of(witnesses, width).log_slots()
     }
 
     pub(super) fn tenants(&self) -> usize {

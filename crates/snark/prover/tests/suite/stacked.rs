@@ -236,9 +236,15 @@ fn a_key_gets_as_many_slots_as_the_setup_and_the_stride_allow() {
     let file = || tempfile::NamedTempFile::new().unwrap();
     let [pst, powers] =
         Scheme::ALL.map(|it| Setup::insecure(it, file().path(), 10, 1, |_| ()).unwrap());
-    let slots = |setup: &Setup, log_rows, witnesses| {
-        setup.log_slots(&Relation::plain(), log_rows, witnesses).map_err(|error| error.to_string())
+    let wide = |setup: &Setup, log_rows, witnesses, width| {
+        let asked = shardproof_prover::Slotting { witnesses, width };
+        setup.log_slots(&Relation::plain(), log_rows, asked).map_err(|error| error.to_string())
     };
+    let slots = |setup, log_rows, witnesses| wide(setup, log_rows, witnesses, 1);
+    for (witnesses, width, expected) in [(8, 4, 1), (12, 3, 2), (8, 3, 2), (3, 8, 0), (512, 2, 3)] {
+        assert_eq!(wide(&powers, 7, witnesses, width), Ok(expected));
+    }
+    assert!(wide(&powers, 7, 130, 65).unwrap_err().contains("a width of at most 64"));
     let cases = [(7, 1, 0), (7, 2, 1), (7, 5, 3), (7, 512, 3), (10, 64, 0), (3, 100, 3)];
     for (log_rows, witnesses, expected) in cases {
         assert_eq!(slots(&powers, log_rows, witnesses), Ok(expected));

@@ -11,7 +11,7 @@ use anyhow::{Context, Result, bail};
 use shardproof_circuit::{Circuit, R1csChoice, R1csLayout};
 use shardproof_client::{CircuitInfo, Client};
 use shardproof_digest::Digest;
-use shardproof_prover::Scheme;
+use shardproof_prover::{Scheme, Slotting};
 use tempfile::{NamedTempFile, TempPath};
 
 use crate::layout::{self, LayoutOptions};
@@ -22,7 +22,7 @@ const MAX_HINT: u16 = 64;
 pub struct Sending {
     /// In place of the user's file.
     pub converted: Option<TempPath>,
-    pub witnesses: u16,
+    pub asked: Slotting,
 }
 
 impl Sending {
@@ -34,10 +34,10 @@ impl Sending {
     ) -> Result<Self> {
         // What the command line alone decides, and so what was sent before the service was asked.
         let usual = options.conversion_under(scheme.unwrap_or(Scheme::Powers));
-        let witnesses = options.witnesses;
+        let (witnesses, asked) = (options.witnesses, options.slotting());
         let is_ours = usual.choice != R1csChoice::default() || layout::is_gnarks(file);
         let circuit = is_ours.then(|| layout::open(file, usual)).transpose()?;
-        let mut sending = Self { converted: circuit.as_ref().map(written).transpose()?, witnesses };
+        let mut sending = Self { converted: circuit.as_ref().map(written).transpose()?, asked };
         if matches!(usual.choice, R1csChoice::Given(_)) || !is_ours && witnesses == 1 {
             return Ok(sending);
         }
@@ -80,7 +80,7 @@ impl Sending {
     ) -> Result<Option<(Digest, R1csLayout)>> {
         let own = Digest::of_files([file])?;
         let has_any = earlier.iter().any(|&id| id != own);
-        if !has_any || !(2..=MAX_HINT).contains(&options.witnesses) {
+        if !has_any || options.width > 1 || !(2..=MAX_HINT).contains(&options.witnesses) {
             return Ok(None);
         }
         let choice = match options.choice() {
@@ -88,14 +88,15 @@ impl Sending {
             other => other,
         };
         let circuit = layout::open(file, choice)?;
-        let id = Self { converted: Some(written(&circuit)?), witnesses: 1 }.id(file)?;
+        let id = Self { converted: Some(written(&circuit)?), asked: Slotting::of(None, None) }
+            .id(file)?;
         let is_known = id != own && earlier.contains(&id);
         Ok(R1csLayout::of(circuit.relation()).filter(|_| is_known).map(|layout| (id, layout)))
     }
 
     fn id(&self, file: &Path) -> Result<Digest> {
         let sent = Digest::of_files([self.converted.as_deref().unwrap_or(file)])?;
-        Ok(CircuitInfo::first_id(sent, self.witnesses.into()))
+        Ok(CircuitInfo::first_id(sent, self.asked))
     }
 }
 
