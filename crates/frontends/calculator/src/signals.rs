@@ -16,6 +16,8 @@ const MAX_DEPTH: usize = 32;
 const MAX_NAME_BYTES: usize = 500;
 /// Up to here, a number that a program wrote as `5.0` or `1e3` has not been rounded.
 const MAX_EXACT_FLOAT: f64 = (1u64 << 53) as f64;
+/// So many fit 64 bits in any base up to 16.
+const DIGITS_A_WORD: usize = 15;
 
 pub(crate) struct Signal<'a> {
     pub name: &'a str,
@@ -121,8 +123,14 @@ fn integer(text: &str) -> Option<Fr> {
         Some(("0b" | "0B", digits)) => (2, digits),
         _ => (10, text.strip_prefix(['-', '+']).unwrap_or(text)),
     };
-    let base = Fr::from(radix);
-    let push = |value: Fr, digit: char| Some(value * base + Fr::from(digit.to_digit(radix)?));
-    let value = digits.chars().try_fold(Fr::ZERO, push).filter(|_| !digits.is_empty())?;
+    let push = |value: Fr, digits: &[u8]| {
+        let push = |all, &digit| {
+            Some(all * u64::from(radix) + u64::from(char::from(digit).to_digit(radix)?))
+        };
+        let scale = u64::from(radix).pow(digits.len() as u32);
+        Some(value * Fr::from(scale) + Fr::from(digits.iter().try_fold(0, push)?))
+    };
+    let mut groups = digits.as_bytes().chunks(DIGITS_A_WORD);
+    let value = groups.try_fold(Fr::ZERO, push).filter(|_| !digits.is_empty())?;
     Some(if text.starts_with('-') { -value } else { value })
 }

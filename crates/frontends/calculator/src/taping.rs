@@ -144,7 +144,7 @@ impl Taping {
             }
             all
         };
-        let mut shares = inputs.chunks(inputs.len().div_ceil(threads.max(1)).max(1));
+        let mut shares = inputs.chunks(tape.share(Kernel::current(), inputs.len(), threads));
         let first = shares.next().unwrap_or_default();
         std::thread::scope(|scope| {
             let others = Vec::from_iter(shares.map(|inputs| scope.spawn(move || share(inputs))));

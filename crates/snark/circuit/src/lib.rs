@@ -13,6 +13,7 @@ mod error;
 pub mod gadgets;
 mod gate;
 pub mod generate;
+mod interleaved;
 mod kept;
 pub mod lookup_layout;
 mod pinned;
@@ -35,6 +36,7 @@ pub use circom::{
 pub use circuit::{Circuit, MAX_GATES};
 pub use error::{Error, Result};
 pub use gate::Gate;
+pub use interleaved::Interleaved;
 pub use kept::{KeptConstraints, held_as};
 pub use pinned::Fingerprints;
 pub use pinned_file::PinnedFile;

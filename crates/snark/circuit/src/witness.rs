@@ -1,4 +1,4 @@
-//! A witness in circom's .wtns format, read in place.
+//! A witness in circom's .wtns format or among [interleaved](crate::Interleaved) ones, read in place.
 
 use std::{
     fs::File,
@@ -17,6 +17,7 @@ use crate::{
     circom::{Cursor, field_header, number_from_bytes, scalar_from_bytes, scalar_to_bytes},
     error::{ensure, malformed},
     held_as,
+    interleaved::Lane,
     pinned::{Block, Blocks, Fingerprints, Pinned},
 };
 
@@ -27,9 +28,15 @@ const VALUES_SECTION: u32 = 2;
 /// Cheap to clone. A value is checked to be below the modulus when it is read.
 #[derive(Clone)]
 pub struct Witness {
-    values: Bytes,
+    values: Values,
     declared_len: u32,
-    pinned: Option<Arc<Pinned>>,
+}
+
+#[derive(Clone)]
+enum Values {
+    /// Those of a file that have arrived.
+    File(Bytes, Option<Arc<Pinned>>),
+    Lane(Arc<Lane>),
 }
 
 impl Witness {
@@ -48,13 +55,29 @@ impl Witness {
         fingerprints: impl Into<Arc<Fingerprints>>,
     ) -> Result<Self> {
         let file = Bytes::from_owner(map_file(&File::open(path)?)?);
-        let pinned = Some(Pinned::new(file.clone(), fingerprints.into()).into());
-        Ok(Self { pinned, ..Self::from_bytes(file)? })
+        let pinned = Pinned::new(file.clone(), fingerprints.into()).into();
+        Ok(Self::from_bytes(file)?.pinned_by(pinned))
+    }
+
+    fn pinned_by(mut self, pinned: Arc<Pinned>) -> Self {
+        if let Values::File(_, own) = &mut self.values {
+            *own = Some(pinned);
+        }
+        self
+    }
+
+    pub(crate) fn of_lane(lane: Lane) -> Self {
+        Self { declared_len: lane.all.wires(), values: Values::Lane(lane.into()) }
+    }
+
+    #[inline(always)]
+    pub(crate) fn lane(&self) -> Option<&Lane> {
+        if let Values::Lane(lane) = &self.values { Some(lane) } else { None }
     }
 
     /// Whether a read has failed because the file differed from its fingerprints.
     pub fn has_changed(&self) -> bool {
-        self.pinned.as_ref().is_some_and(|pinned| pinned.has_changed())
+        matches!(&self.values, Values::File(_, Some(pinned)) if pinned.has_changed())
     }
 
     /// Like [`Self::open_pinned`], for some of several files of so many `bytes` that were laid end to
@@ -64,7 +87,7 @@ impl Witness {
         ensure!(end <= pinned.file().len(), "the file ends before byte {end}");
         let open = |part| {
             let unpinned = Self::from_bytes(pinned.file().slice(part * bytes..(part + 1) * bytes))?;
-            Ok(Self { pinned: Some(pinned.clone()), ..unpinned })
+            Ok(unpinned.pinned_by(pinned.clone()))
         };
         parts.map(open).collect()
     }
@@ -83,7 +106,7 @@ impl Witness {
     pub fn from_values(values: &[Fr]) -> Self {
         let all = [Fr::ONE].iter().chain(values).flat_map(|value| scalar_to_bytes(*value));
         let declared_len = u32::try_from(values.len() + 1).expect("addresses have 32 bits");
-        Self { values: all.collect(), declared_len, pinned: None }
+        Self { values: Values::File(all.collect(), None), declared_len }
     }
 
     /// Reads the start of a .wtns file that is still arriving, which must include the header.
@@ -108,7 +131,7 @@ impl Witness {
             value_bytes == 32 * u64::from(declared_len) && file.0.len() as u64 <= value_bytes,
             "the witness's header claims {declared_len} values, which is not what the file holds"
         );
-        let witness = Self { values: bytes.slice_ref(file.0), declared_len, pinned: None };
+        let witness = Self { values: Values::File(bytes.slice_ref(file.0), None), declared_len };
         // Gates take circom's constant to be 1, so no gate would notice another value here.
         ensure!(
             declared_len > 0 && (witness.available() == 0 || witness.get(0)? == Fr::ONE),
@@ -143,12 +166,16 @@ impl Witness {
 
     /// The number of values that can be read. It is less only after [`Witness::from_start`].
     pub fn available(&self) -> u32 {
-        self.words().len() as u32
+        self.lane().map_or_else(|| self.words().len() as u32, |_| self.declared_len)
     }
 
-    /// The available values as they are in the file: little-endian, and not checked.
+    /// The available values as they are in the file: little-endian, and not checked. An interleaved
+    /// witness is copied for this.
     pub fn words(&self) -> &[[u8; 32]] {
-        self.values.as_chunks().0
+        match &self.values {
+            Values::File(bytes, _) => bytes.as_chunks().0,
+            Values::Lane(lane) => lane.words(),
+        }
     }
 
     /// The value at this address. It is an error if there is none.
@@ -164,24 +191,35 @@ impl Witness {
     ) -> impl FnMut(u32) -> Result<Fr> {
         let mut last = Block::NONE;
         move |address| {
-            let word = self.words().get(address as usize).ok_or_else(|| missing(address))?;
-            let value = match &self.pinned {
-                Some(pinned) => {
+            let value = match &self.values {
+                Values::File(_, Some(pinned)) => {
+                    let word =
+                        self.words().get(address as usize).ok_or_else(|| missing(address))?;
                     decode(&pinned.word(word, &mut last).ok_or_else(|| changed(address))?)
                 }
-                None => decode(word),
+                _ => decode(&self.word(address).ok_or_else(|| missing(address))?),
             };
             value.ok_or_else(|| Self::unreduced(address))
         }
     }
 
-    /// Starts bringing these values into the processor's cache.
+    /// As it is written, and not compared with any fingerprint.
+    #[inline(always)]
+    fn word(&self, address: u32) -> Option<[u8; 32]> {
+        match &self.values {
+            Values::File(bytes, _) => bytes.as_chunks().0.get(address as usize).copied(),
+            Values::Lane(lane) => lane.word(address),
+        }
+    }
+
+    /// Starts bringing these values of a file into the processor's cache.
     #[inline(always)]
     pub(crate) fn prefetch(&self, addresses: Range<usize>) {
+        let Values::File(bytes, pinned) = &self.values else { return };
         // A cache line holds two, and whole blocks are compared.
         let lines = (addresses.start.saturating_sub(2)..addresses.end + 2).step_by(2);
-        lines.for_each(|address| prefetch(self.words(), address));
-        self.pinned.iter().for_each(|it| it.prefetch(&self.values, 32 * addresses.end));
+        lines.for_each(|address| prefetch(bytes.as_chunks::<32>().0, address));
+        pinned.iter().for_each(|it| it.prefetch(bytes, 32 * addresses.end));
     }
 
     /// Appends up to 32 values as they are [held](held_as). It is quicker than a reader.
@@ -191,10 +229,14 @@ impl Witness {
         out: &mut Vec<Fr>,
     ) -> Result<()> {
         let (start, last) = addresses.clone().into_inner();
+        if let Some(Lane { all, number, .. }) = self.lane() {
+            let mut each = addresses.map(|it| all.held(it, *number).ok_or_else(|| missing(it)));
+            return each.try_for_each(|value| value.map(|it| out.push(it)));
+        }
         let words = self.words().get(start as usize..=last as usize);
         let mut words = words.ok_or_else(|| missing(start.max(self.available())))?;
         let mut blocks = Blocks::EMPTY;
-        if let Some(pinned) = &self.pinned {
+        if let Values::File(_, Some(pinned)) = &self.values {
             let copy = pinned.copy(words.as_flattened(), &mut blocks);
             words = copy.ok_or_else(|| changed(start))?.as_chunks().0;
         }
@@ -207,7 +249,8 @@ impl Witness {
 
     /// Whether every value is below the modulus, also those that no gate reads.
     pub fn check_values(&self) -> Result<()> {
-        let first = self.words().iter().position(|word| number_from_bytes(word) >= Fr::MODULUS);
+        let words = if self.lane().is_some() { &[] } else { self.words() };
+        let first = words.iter().position(|word| number_from_bytes(word) >= Fr::MODULUS);
         // Reading it tells a wrong value from a file that has changed.
         first.map_or(Ok(()), |address| self.get(address as u32).map(drop))
     }
@@ -219,7 +262,7 @@ impl Witness {
 
     /// Like [`Self::public`], as decimal numbers that need not be below the modulus.
     pub fn public_as_written(&self, count: u32) -> Result<Vec<String>> {
-        let words = self.words().get(1..=count as usize);
+        let words: Option<Vec<_>> = (1..=count).map(|address| self.word(address)).collect();
         let words = words.ok_or_else(|| malformed!("the witness has no value {count}"))?;
         Ok(words.iter().map(|word| number_from_bytes(word).to_string()).collect())
     }
@@ -231,7 +274,7 @@ impl Witness {
 
     /// The content of a .wtns file.
     pub fn to_bytes(&self) -> Vec<u8> {
-        [&header(self.declared_len)[..], &self.values].concat()
+        [&header(self.declared_len)[..], self.words().as_flattened()].concat()
     }
 
     /// How a .wtns file of so many values begins.

@@ -95,6 +95,19 @@ impl Kernel {
         all.into_iter().flatten().map(Self).collect()
     }
 
+    /// Its [`Packed::LANES`].
+    pub fn lanes(self) -> usize {
+        struct Lanes;
+        impl Pass for Lanes {
+            type Output = usize;
+
+            fn run<P: Packed>(self) -> usize {
+                P::LANES
+            }
+        }
+        self.run(Lanes)
+    }
+
     /// Runs `pass` on the calling thread.
     pub fn run<F: Field, T: Pass<F>>(self, pass: T) -> T::Output {
         crate::checkpoint();

@@ -89,6 +89,8 @@ struct Head {
     /// For the hints of one lane.
     allowed: Effort,
     instruction_bytes: usize,
+    /// Whether its time goes to hints that take one lane after another.
+    is_mostly_interpreted: bool,
 }
 
 impl Sample {
@@ -158,7 +160,15 @@ impl Tape {
         let kept = if hints.is_empty() { &[] } else { wasm };
         let (witness_len, instruction_bytes) = (sample.witness_len, instructions.len());
         let allowed = Effort { work: work(HINTS_WORK), fuel: fuel - spent.all_fuel() };
-        let head = Head { shape, witness_len, registers, hints, allowed, instruction_bytes };
+        let head = Head {
+            shape,
+            witness_len,
+            registers,
+            hints,
+            allowed,
+            instruction_bytes,
+            is_mostly_interpreted: false,
+        };
         let head = postcard::to_stdvec(&head).expect("it is plain data");
         let tape = Self::from_bytes([&head, &instructions, kept].concat()).expect("it is whole");
         let made =
@@ -192,6 +202,14 @@ impl Tape {
         self.bytes[self.instructions.clone()].as_chunks().0
     }
 
+    /// How many of so many inputs each thread should take. A vector takes the same time however few
+    /// of its lanes are used.
+    pub(crate) fn share(&self, kernel: Kernel, inputs: usize, threads: usize) -> usize {
+        let even = inputs.div_ceil(threads.max(1)).max(1);
+        let is_by_lanes = inputs < LEAST_IN_A_VECTOR || self.head.is_mostly_interpreted;
+        if is_by_lanes { even } else { even.next_multiple_of(kernel.lanes()) }
+    }
+
     /// The witness of each input that is not left to the WebAssembly, on this thread. A few take the
     /// portable kernel, and more the given one.
     pub fn run(&self, kernel: Kernel, inputs: &[Input], wanted: &Wanted) -> Vec<Option<Witness>> {
@@ -210,19 +228,8 @@ impl Tape {
         inputs: &[&[Fr]],
         wanted: &Wanted,
     ) -> Vec<Option<(Witness, u64)>> {
-        let (header, len) = (Witness::header(self.head.witness_len), self.head.witness_len);
-        let mut files =
-            Vec::from_iter(inputs.iter().map(|_| vec![0; Witness::file_bytes(len) as usize]));
-        let mut witnesses = Vec::from_iter(files.iter_mut().map(|file| {
-            let (start, values) = file.split_at_mut(header.len());
-            start.copy_from_slice(&header);
-            values.as_chunks_mut().0
-        }));
-        let mut passed =
-            kernel.run(run::Run { tape: self, inputs, witnesses: &mut witnesses, wanted });
-        passed.resize(inputs.len(), None);
-        let witness =
-            |(file, work): (Vec<u8>, Option<u64>)| Witness::from_bytes(file).ok().zip(work);
-        files.into_iter().zip(passed).map(witness).collect()
+        let mut made = kernel.run(run::Run { tape: self, inputs, wanted });
+        made.resize(inputs.len(), None);
+        made
     }
 }
