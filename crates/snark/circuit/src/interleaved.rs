@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 
 use ark_bn254::Fr;
 use ark_ff::BigInt;
-use shardproof_kernels::{MAX_LANES, prefetch, with_huge_pages};
+use shardproof_kernels::{MAX_LANES, prefetch};
 
 use crate::Witness;
 
@@ -46,7 +46,7 @@ impl Interleaved {
         assert!((1..=MAX_LANES).contains(&lanes) && wires < LONG);
         // Room that stays unused takes no memory.
         let room = lanes * (wires as usize + 1);
-        let (mut short, long) = (with_huge_pages(room), with_huge_pages(room));
+        let (mut short, long) = (Vec::with_capacity(room), Vec::with_capacity(room));
         short.resize(lanes, 0);
         Self { lanes, places: vec![0; wires as usize], short, long }
     }

@@ -39,22 +39,3 @@ pub fn trim_heaps() {
         libc::malloc_trim(0);
     }
 }
-
-/// An empty list with room for so many items. Where the system has huge pages, filling a long one
-/// takes a fault for each 2 MiB and not for each 4 KiB.
-#[allow(unsafe_code)]
-pub fn with_huge_pages<T>(room: usize) -> Vec<T> {
-    let list = Vec::<T>::with_capacity(room);
-    #[cfg(target_os = "linux")]
-    {
-        const HUGE_PAGE: usize = 2 << 20;
-        let skipped = list.as_ptr().addr().wrapping_neg() % HUGE_PAGE;
-        let bytes = (room * size_of::<T>()).saturating_sub(skipped) / HUGE_PAGE * HUGE_PAGE;
-        let start = list.as_ptr().wrapping_byte_add(skipped).cast_mut().cast();
-        if bytes > 0 {
-            // SAFETY: the range lies within the list's room, and this advice changes no byte.
-            unsafe { libc::madvise(start, bytes, libc::MADV_HUGEPAGE) };
-        }
-    }
-    list
-}
