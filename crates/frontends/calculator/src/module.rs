@@ -17,7 +17,7 @@ const MAX_LOCALS: u64 = 128;
 pub(crate) const GROWTH_BYTES: u64 = 128 << 20;
 /// A unit of fuel is about one instruction. journal/calculators.md says what real circuits use.
 const BASE_FUEL: u64 = 1 << 35;
-const FUEL_A_VALUE: u64 = 1 << 21;
+const FUEL_A_VALUE: u64 = 1 << 23;
 /// Enough to say its prime and its size, and too little to touch much of its memory.
 const FUEL_TO_DESCRIBE: u64 = 1000;
 /// The compiler's memory for each byte of all the code, and of a function that it has in hand.

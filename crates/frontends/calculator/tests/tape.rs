@@ -11,7 +11,7 @@ use std::time::Duration;
 use drawn::Draws;
 use mutants::{Original, compare};
 use rand::RngExt;
-use shardproof_calculator::{Calculator, Input, Interest, OwnCalculator, Tape};
+use shardproof_calculator::{Calculator, Input, Interest, OwnCalculator, Sample, Tape};
 use shardproof_kernels::Kernel;
 
 const ROOM: u64 = 16 << 20;
@@ -48,6 +48,19 @@ fn calling(functions: &str) -> Vec<u8> {
     ))
 }
 
+/// A sample that claims to have taken so long that any tape is worth keeping.
+fn slow_sample(calculator: &Calculator, input: &Input) -> Option<Sample> {
+    let sample = calculator.sample(input, &Interest::default().wanted()).ok()?;
+    let mut sample = serde_json::to_value(sample).unwrap();
+    sample["fuel"] = (1u64 << 35).into();
+    Some(serde_json::from_value(sample).unwrap())
+}
+
+/// More branches than a function may have if it is traced in its place.
+fn branches(value: &str, changed: &str) -> String {
+    format!("for (var j = 0; j < 65; j++) {{ if ({value} == j) {{ {changed} += j; }} }}")
+}
+
 fn served(tape: &Tape, inputs: &[Input]) -> Vec<bool> {
     let made = tape.run(Kernel::current(), inputs, &Interest::default().wanted());
     made.iter().map(Option::is_some).collect()
@@ -76,8 +89,94 @@ fn drawn_circuits_and_inputs_give_wasmtimes_bytes() {
 }
 
 #[test]
+fn so_they_do_if_their_functions_become_routines() {
+    let (mut served, mut all, mut uninterpreted) = (0, 0, 0);
+    for seed in seeds(16) {
+        let mut draws = Draws::new(seed);
+        let longer = format!("(v) {{ {}", branches("v[0]", "v[1]"));
+        let mut source = draws.circuit().replace("(v) {", &longer);
+        if seed % 2 == 0 {
+            // No loop or index then depends on the inputs.
+            source = source.replace(" & 3; i", " * 0 + 2; i").replace(" & 3) + 1]", " * 0) + 1]");
+        }
+        let wasm = compile(&source);
+        let inputs =
+            inputs(&format!("[{}]", Vec::from_iter((0..60).map(|_| draws.input())).join(",")));
+        println!("seed {seed}");
+        let calculator = Calculator::compile(&wasm).unwrap();
+        let sample = inputs.iter().find_map(|it| slow_sample(&calculator, it));
+        if let Some(Ok(tape)) = sample.map(|it| Tape::trace(&wasm, &it, 16 * ROOM)) {
+            served += compare(&calculator, &tape, &inputs);
+            uninterpreted += usize::from(!holds_module(tape, &wasm));
+        }
+        all += inputs.len();
+    }
+    println!("tapes gave {served} of {all}, and {uninterpreted} had only routines");
+    assert!(served > all / 2 && uninterpreted > 0);
+}
+
+/// Only a tape that interprets a hint does.
+fn holds_module(tape: Tape, wasm: &[u8]) -> bool {
+    tape.into_bytes().windows(64).any(|it| *it == wasm[..64])
+}
+
+#[test]
+fn a_routine_is_traced_once_and_fails_only_the_lanes_that_call_it() {
+    let wasm = calling(&format!(
+        "function g(a) {{ assert(a != 3 && a != 4); var t = a; {} return t * t; }}
+         function f(a) {{ var x = a; for (var i = 0; i < 100; i++) {{ if (x & 1) {{ x = g(x); }} }} return x; }}",
+        branches("a", "t")
+    ));
+    let inputs = inputs(r#"[{"a": 67}, {"a": 3}, {"a": 4}, {"a": 5}, {"a": -2}, {"a": 0}]"#);
+    let calculator = Calculator::compile(&wasm).unwrap();
+    let tape = Tape::trace(&wasm, &slow_sample(&calculator, &inputs[0]).unwrap(), ROOM).unwrap();
+    assert_eq!(served(&tape, &inputs), [true, false, true, true, true, true]);
+    compare(&calculator, &tape, &inputs);
+    // A copy for each call would take over 65 * 100 * 5 instructions of 14 bytes.
+    assert!(tape.into_bytes().len() < wasm.len());
+}
+
+#[test]
+fn a_function_whose_arms_are_too_dear_for_a_routine_is_interpreted() {
+    let wasm = calling(
+        "function g(a) { var x = a; for (var i = 0; i < 200; i++) { if (a == i) { x = 1 / (x + i); } } return x; }
+         function f(a) { var x = g(a); return g(x); }",
+    );
+    let inputs = inputs(r#"[{"a": 500}, {"a": 3}, {"a": 0}, {"a": -1}]"#);
+    let (calculator, tape) = trace(&wasm, &inputs);
+    let tape = tape.unwrap();
+    assert_eq!(compare(&calculator, &tape, &inputs), 4);
+    assert!(holds_module(tape, &wasm));
+}
+
+#[test]
+fn a_module_that_gives_out_values_as_circom_2_0_does_gets_a_tape() {
+    let mut wasm = compile(&circom::squares(0));
+    // The end of `getWitness`: it copies the element and converts the copy, or converts it in
+    // its place and copies the long part.
+    let now = [0x21, 1, 0x41, 0xc0, 0x0f, 0x20, 1, 0x10, 37, 0x41, 0xc0, 0x0f, 0x10, 43];
+    let then = [0x22, 1, 0x10, 43, 0x20, 1, 0x41, 8, 0x6a, 0x41, 0xc8, 0x0f, 0x10, 4];
+    let at = wasm.windows(now.len()).position(|it| it == now).unwrap();
+    wasm[at..][..then.len()].copy_from_slice(&then);
+    let inputs = inputs(r#"[{"x": 3}, {"x": -1}, {"x": 0}, {"x": 13}, {"x": 5}]"#);
+    let (calculator, tape) = trace(&wasm, &inputs);
+    assert_eq!(compare(&calculator, &tape.unwrap(), &inputs), 4);
+}
+
+#[test]
 fn a_changed_module_gets_no_tape_or_a_true_one() {
-    let original = Original::new(compile(mutants::SOURCE));
+    try_mutants(mutants::SOURCE);
+}
+
+#[test]
+fn nor_does_one_with_a_routine_get_a_false_one() {
+    try_mutants(
+        &mutants::SOURCE.replace("var t = b;", &format!("var t = b; {}", branches("a", "t"))),
+    );
+}
+
+fn try_mutants(source: &str) {
+    let original = Original::new(compile(source));
     assert!(original.try_mutant(&[]));
     let has_tape = |&seed: &u64| {
         let Draws(mut draws) = Draws::new(seed);
@@ -128,9 +227,7 @@ fn a_hint_ends_when_nobody_waits_for_it() {
     let (calculator, interest) = (Calculator::compile(&wasm).unwrap(), Interest::default());
     let (wanted, short) = (interest.wanted(), inputs(r#"{"a": 1}"#));
     // Hints may take twice as long as the sample did.
-    let mut sample = serde_json::to_value(calculator.sample(&short[0], &wanted).unwrap()).unwrap();
-    sample["fuel"] = (1u64 << 35).into();
-    let tape = Tape::trace(&wasm, &serde_json::from_value(sample).unwrap(), ROOM).unwrap();
+    let tape = Tape::trace(&wasm, &slow_sample(&calculator, &short[0]).unwrap(), ROOM).unwrap();
     let long = inputs(&format!("[{}]", [r#"{"a": 5000000}"#; 16].join(",")));
     assert_eq!(served(&tape, &long[..1]), [true]);
     let mut made = std::thread::scope(|scope| {

@@ -33,7 +33,7 @@ impl Builtin {
     pub fn fuel(self) -> u64 {
         use Operator::{Add, Mul, Sub};
         match self {
-            Self::Copy | Self::CopyMany | Self::IsTrue | Self::Reserve => 64,
+            Self::Copy | Self::CopyMany | Self::CopyLong | Self::IsTrue | Self::Reserve => 64,
             Self::Binary(Add | Sub | Mul) | Self::ToInt | Self::Normalize => 1000,
             _ => 2000,
         }
@@ -62,6 +62,13 @@ impl Machine<'_> {
                 let (from, to) = (self.pop() as usize, self.pop() as usize);
                 self.charge_elements(last as u64)?;
                 self.memory.copy_many(to, from, last)?;
+            }
+            Builtin::CopyLong => {
+                let [from, to] = [self.pop() as usize, last].map(|it| it.saturating_sub(8));
+                let are_normal = self.memory.is_normal(from)? && self.memory.is_normal(to)?;
+                ensure(are_normal && are_apart(to, from), "it copies a part of an element")?;
+                let value = self.memory.peek(from)?.ok_or("it copies a part of an element")?;
+                self.memory.set_normal(to, value)?;
             }
             Builtin::ToInt => match self.memory.get(last)? {
                 Value::Small(x) => self.stack.push((x as u32).into()),

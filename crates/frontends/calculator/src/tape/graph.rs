@@ -3,6 +3,7 @@
 //! The bounds hold in every lane that passes all guards, also for the arms that it does not take.
 
 use std::collections::HashMap;
+use std::ops::RangeFrom;
 
 use ark_ff::BigInteger;
 
@@ -55,7 +56,8 @@ pub struct Graph {
     ranges: Vec<(i64, i64)>,
     recent: Vec<Id>,
     constant_ids: HashMap<Value, Id>,
-    room: usize,
+    /// For so many nodes, of which some may be taken.
+    pub room: usize,
     signs: Signs,
 }
 
@@ -89,7 +91,17 @@ impl Graph {
 
     #[inline(always)]
     pub fn has_room(&self) -> bool {
-        self.nodes.len() + self.guards.len() / 8 + 4 * self.constants.len() <= self.room
+        self.taken() <= self.room
+    }
+
+    #[inline(always)]
+    fn taken(&self) -> usize {
+        self.nodes.len() + self.guards.len() / 8 + 4 * self.constants.len()
+    }
+
+    /// The room that is left.
+    pub fn free(&self) -> usize {
+        self.room.saturating_sub(self.taken())
     }
 
     pub fn has_bets(&self) -> bool {
@@ -331,17 +343,31 @@ impl Graph {
         chosen
     }
 
-    /// The results of the hint with this `number`. It runs only in the lanes that are on this path.
-    pub fn hint(&mut self, number: u32, arguments: &[Value], results: u32) -> Vec<Value> {
-        let (ids, path) =
-            (Vec::from_iter(arguments.iter().map(|&it| self.field(it))), self.id(self.path));
-        let chain = |last, id| self.push(Code::Argument, [id, last], 0, UNBOUNDED);
-        let last = ids.into_iter().fold(NONE, chain);
+    /// Calls the hint with this `number`, in the lanes that are on this path.
+    pub fn call(&mut self, number: u32, arguments: &[Value]) -> Id {
+        let (path, last) = (self.id(self.path), self.pass(arguments));
         let call = self.push(Code::Call, [last, path], number, UNBOUNDED);
         self.guards.push(call);
-        (0..results)
-            .map(|at| Value::Node(self.push(Code::Result, [call, NONE], at, UNBOUNDED)))
-            .collect()
+        call
+    }
+
+    /// Ends a routine with these results.
+    pub fn give_back(&mut self, results: &[Value]) {
+        let last = self.pass(results);
+        self.guards.extend((last != NONE).then_some(last));
+    }
+
+    /// Returns the end of a chain, which keeps them all alive.
+    fn pass(&mut self, values: &[Value]) -> Id {
+        let ids = Vec::from_iter(values.iter().map(|&it| self.field(it)));
+        let chain = |last, (at, id)| self.push(Code::Pass, [id, last], at, UNBOUNDED);
+        (0..).zip(ids).fold(NONE, chain)
+    }
+
+    /// The next result of the `call` that was just made, or else the routine's next argument.
+    pub fn passed(&mut self, call: Option<Id>, taken: &mut RangeFrom<u32>) -> Value {
+        let at = taken.next().expect("there are few");
+        Value::Node(self.push(Code::Passed, [call.unwrap_or(NONE), NONE], at, UNBOUNDED))
     }
 
     /// A lane on this path fails unless this is true.

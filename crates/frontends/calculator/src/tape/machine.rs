@@ -1,11 +1,9 @@
 //! Runs a calculator's code on values that may be unknown. Addresses and counters are worked out, and
 //! operations on unknown elements are recorded in the graph.
 
-use std::collections::HashSet;
-
 use super::code::{Action, END, Function, MAX_FOLDED};
 use super::graph::{Graph, Value};
-use super::hints::Hint;
+use super::hints::Library;
 use super::memory::{ELEMENT, Memory};
 use super::module::Module;
 use super::runtime::Builtin;
@@ -42,6 +40,11 @@ impl Effort {
     pub fn all_fuel(self) -> u64 {
         self.fuel + self.work * (MAX_FOLDED / WORK_A_STEP)
     }
+
+    #[inline(always)]
+    pub fn is_within(self, allowed: Self) -> bool {
+        self.work <= allowed.work && self.all_fuel() <= allowed.fuel
+    }
 }
 
 /// A function that is running. Its locals are on the stack from `base` on, below its operands.
@@ -63,16 +66,14 @@ pub struct Machine<'a> {
     pub depth: usize,
     /// Within the function of circom that is being tried.
     pub forks: usize,
-    /// The functions that could not be traced, and their calls.
-    pub hinted: HashSet<u32>,
-    pub hints: Vec<Hint>,
+    pub library: Library,
 }
 
 impl<'a> Machine<'a> {
     pub fn new(module: &'a Module, memory: Memory, graph: Graph, allowed: Effort) -> Self {
-        let (stack, spent, hinted, hints) = Default::default();
+        let (stack, spent, library) = Default::default();
         let (wanted, depth, forks) = (None, 0, 0);
-        Self { module, memory, stack, graph, spent, allowed, wanted, depth, forks, hinted, hints }
+        Self { module, memory, stack, graph, spent, allowed, wanted, depth, forks, library }
     }
 
     #[inline(always)]
@@ -89,10 +90,9 @@ impl<'a> Machine<'a> {
     /// The WebAssembly must have had the fuel, or a tape would succeed where it fails.
     #[inline(always)]
     pub fn check_effort(&self) -> Traced<()> {
-        let (work, fuel) = (self.spent.work, self.spent.all_fuel());
         ensure(self.wanted.is_none_or(Wanted::is_still), "nobody waits for it")?;
         ensure(self.graph.has_room(), "it has too many operations")?;
-        ensure(work <= self.allowed.work && fuel <= self.allowed.fuel, "it runs too long")
+        ensure(self.spent.is_within(self.allowed), "it runs too long")
     }
 
     pub fn function(&self, index: u32) -> Traced<&'a Function> {

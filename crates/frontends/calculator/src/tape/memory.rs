@@ -57,10 +57,17 @@ pub struct Cell {
 }
 
 /// Where a function of circom may write: its results, its frame and those above, and the top of the stack.
-#[derive(Clone, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, Default, serde::Serialize, serde::Deserialize)]
 pub struct Fence {
     pub results: Range<usize>,
     pub frame: usize,
+}
+
+impl Fence {
+    #[inline(always)]
+    fn admits(&self, at: usize, end: usize) -> bool {
+        at >= self.frame || at == 0 || (at >= self.results.start && end <= self.results.end)
+    }
 }
 
 pub struct Memory {
@@ -79,6 +86,9 @@ pub struct Memory {
     /// Writes below this address note in `undo` what they replace.
     pub noted_below: usize,
     pub undo: Vec<Cell>,
+    /// That of the hint which this memory is for. No write may leave it.
+    pub floor: Fence,
+    /// That of the function which is being tried.
     pub fence: Option<Fence>,
     pub has_left_fence: bool,
 }
@@ -163,6 +173,7 @@ impl Memory {
             written: 0,
             noted_below: 0,
             undo: Vec::new(),
+            floor: Fence::default(),
             fence: None,
             has_left_fence: false,
         })
@@ -228,13 +239,9 @@ impl Memory {
     fn prepare(&mut self, at: usize, len: usize) -> Traced<()> {
         let end = at + len;
         let avoids = |range: &Range<usize>| at >= range.end || end <= range.start;
-        let is_free = avoids(&self.constants) && avoids(&PRIVATE);
+        let is_free = avoids(&self.constants) && avoids(&PRIVATE) && self.floor.admits(at, end);
         ensure(is_free && end <= self.size && at.is_multiple_of(WORD), "it writes out of place")?;
-        if let Some(Fence { results, frame }) = &self.fence
-            && at < *frame
-        {
-            self.has_left_fence |= at != 0 && (at < results.start || end > results.end);
-        }
+        self.has_left_fence |= self.fence.as_ref().is_some_and(|it| !it.admits(at, end));
         if at < self.noted_below {
             ensure(self.undo.len() < MAX_UNDONE, "an arm writes too much")?;
             self.undo.push(self.cell(at, len));

@@ -6,6 +6,7 @@
 //! whether a tape was there in time. `journal/the-tape.md` has the argument.
 
 mod builtins;
+mod calls;
 mod code;
 mod forks;
 mod graph;
@@ -19,8 +20,6 @@ mod run;
 mod runtime;
 mod trace;
 
-use std::ops::Range;
-
 use ark_bn254::Fr;
 use serde::{Deserialize, Serialize};
 use shardproof_circuit::Witness;
@@ -28,6 +27,7 @@ use shardproof_digest::Digest;
 use shardproof_kernels::Kernel;
 
 use self::graph::{Graph, Signs};
+use self::hints::{Hint, Library};
 use self::machine::{Effort, Machine};
 use self::module::{Module, Sections};
 use self::program::{Encoded, Program, Registers};
@@ -36,8 +36,9 @@ use crate::{Input, Interest, Wanted, signals};
 
 /// Beside what the sample took: enough for a small circuit whose sample takes its shortest way.
 const BASE_WORK: u64 = 1 << 26;
-/// So many times the sample's fuel may a trace take, and the hints of one lane.
+/// So many times the sample's fuel may a trace take, its routines beside that, and the hints of one lane.
 const TRACING_WORK: u64 = 8;
+const ROUTINES_WORK: u64 = 2;
 const HINTS_WORK: u64 = 2;
 /// A node's share of the memory, in the graph and in the program, with what growing leaves unused.
 const BYTES_A_NODE: u64 = 128;
@@ -45,6 +46,9 @@ const BYTES_A_NODE: u64 = 128;
 const BYTES_A_WASM_BYTE: u64 = 16;
 /// A vector costs as much as so many witnesses one by one.
 const LEAST_IN_A_VECTOR: usize = 4;
+
+/// Routines run both arms of each branch. If a tape gains less than this, interpreting them may be quicker.
+const GOOD_GAIN: u64 = 8;
 
 const LOST_BET: &str = "the sample reads the bits of a negative integer";
 const LEFT: &str = "it leaves the sample to the WebAssembly";
@@ -73,9 +77,8 @@ pub struct Sample {
 /// A traced calculator.
 pub struct Tape {
     head: Head,
-    /// The head, the instructions, and then the module if there are hints.
+    /// The instructions, the module if a hint is interpreted, the head, and the head's length.
     bytes: Vec<u8>,
-    instructions: Range<usize>,
     module: Option<Module>,
 }
 
@@ -85,12 +88,23 @@ struct Head {
     shape: Shape,
     witness_len: u32,
     registers: Registers,
-    hints: Vec<hints::Hint>,
+    hints: Vec<Hint>,
     /// For the hints of one lane.
     allowed: Effort,
     instruction_bytes: usize,
+    /// The number of the first instruction that is no routine's.
+    start: usize,
+    /// What the sample takes by itself, in Wasmtime's instructions: here, and in the WebAssembly.
+    work: u64,
+    fuel: u64,
     /// Whether its time goes to hints that take one lane after another.
     is_mostly_interpreted: bool,
+}
+
+impl Head {
+    fn interprets(&self) -> bool {
+        self.hints.iter().any(|it| matches!(it, Hint::Interpreted(_)))
+    }
 }
 
 impl Sample {
@@ -124,7 +138,7 @@ impl Tape {
         macro_rules! sources {
             ($($file:literal)*) => { concat!($(include_str!(concat!($file, ".rs"))),*) };
         }
-        let all = sources!("builtins" "code" "forks" "graph" "hints" "machine" "memory" "mod" "module"
+        let all = sources!("builtins" "calls" "code" "forks" "graph" "hints" "machine" "memory" "mod" "module"
             "operators" "program" "run" "runtime" "trace");
         Digest::of(all.as_bytes())
     }
@@ -132,13 +146,39 @@ impl Tape {
     /// Traces a calculator, or says why it gets no tape. That takes at most about so many `bytes`, and
     /// some ten times as long as the sample did.
     pub fn trace(wasm: &[u8], sample: &Sample, bytes: u64) -> Result<Self, String> {
-        match Self::trace_once(wasm, sample, bytes, Signs::Bet) {
-            Err(why) if why == LOST_BET => Self::trace_once(wasm, sample, bytes, Signs::Any),
+        let trace = |bytes, routines: &mut bool| match Self::trace_once(
+            wasm,
+            sample,
+            bytes,
+            Signs::Bet,
+            routines,
+        ) {
+            Err(why) if why == LOST_BET => {
+                Self::trace_once(wasm, sample, bytes, Signs::Any, routines)
+            }
             traced => traced,
+        };
+        let mut routines = true;
+        let first = trace(bytes, &mut routines);
+        let (work, held) =
+            first.as_ref().map_or((u64::MAX, 0), |it| (it.head.work, it.held_bytes()));
+        if !routines || work < sample.fuel / GOOD_GAIN {
+            return first;
         }
+        trace(bytes.saturating_sub(held), &mut false)
+            .ok()
+            .filter(|it| it.head.work < work)
+            .map_or(first, Ok)
     }
 
-    fn trace_once(wasm: &[u8], sample: &Sample, bytes: u64, signs: Signs) -> Result<Self, String> {
+    /// `routines` says whether it may have any, and then whether it has.
+    fn trace_once(
+        wasm: &[u8],
+        sample: &Sample,
+        bytes: u64,
+        signs: Signs,
+        routines: &mut bool,
+    ) -> Result<Self, String> {
         let left =
             bytes.checked_sub(BYTES_A_WASM_BYTE * wasm.len() as u64).ok_or("it is too large")?;
         let module = Module::parse(wasm).map_err(|error| format!("{error:#}"))?;
@@ -149,42 +189,53 @@ impl Tape {
         let graph = Graph::new((left / BYTES_A_NODE).min(1 << 30) as usize, signs);
         let allowed = Effort { work: work(TRACING_WORK), fuel };
         let mut machine = Machine::new(&module, memory::Memory::whole(&module)?, graph, allowed);
-        let wires = machine.trace(&shape, sample.witness_len)?;
-        let Machine { graph, hints, memory, spent, .. } = machine;
+        machine.library = Library::new(if *routines { work(ROUTINES_WORK) } else { 0 });
+        let wires = machine.trace(&shape, sample.witness_len);
+        let Machine { graph, library: Library { hints, mut program, .. }, memory, spent, .. } =
+            machine;
         drop(memory);
-        let Program { registers, instructions, work: own_work } = Program::of(&graph, &wires);
+        *routines = hints.iter().any(|it| matches!(it, Hint::Routine { .. }));
+        let (start, own_work) = program.add(&graph, &wires?);
         let why_left = if graph.has_bets() { LOST_BET } else { LEFT };
         drop(graph);
+        let Program { registers, instructions: mut bytes } = program;
         ensure(registers.bytes() <= GROWTH_BYTES, "it needs too many registers")?;
 
-        let kept = if hints.is_empty() { &[] } else { wasm };
-        let (witness_len, instruction_bytes) = (sample.witness_len, instructions.len());
-        let allowed = Effort { work: work(HINTS_WORK), fuel: fuel - spent.all_fuel() };
         let head = Head {
             shape,
-            witness_len,
+            witness_len: sample.witness_len,
             registers,
             hints,
-            allowed,
-            instruction_bytes,
+            allowed: Effort { work: work(HINTS_WORK), fuel: fuel - spent.all_fuel() },
+            instruction_bytes: bytes.len(),
+            start,
+            work: own_work,
+            fuel: sample.fuel,
             is_mostly_interpreted: false,
         };
-        let head = postcard::to_stdvec(&head).expect("it is plain data");
-        let tape = Self::from_bytes([&head, &instructions, kept].concat()).expect("it is whole");
+        bytes.extend(if head.interprets() { wasm } else { &[] });
+        let mut tape = Self { module: head.interprets().then_some(module), head, bytes };
         let made =
             tape.lanes(Kernel::PORTABLE, &[&values], &Interest::default().wanted()).remove(0);
         let (witness, hints_work) = made.ok_or(why_left)?;
         ensure(digest(&witness) == sample.digest, "it gives another witness of the sample")?;
-        ensure(own_work + hints_work < sample.fuel, "it is slower than the WebAssembly")?;
+        tape.head.work += hints_work;
+        ensure(tape.head.work < sample.fuel, "it is slower than the WebAssembly")?;
+        tape.head.is_mostly_interpreted = tape.module.is_some() && hints_work > own_work;
+        let head = postcard::to_stdvec(&tape.head).expect("it is plain data");
+        tape.bytes.extend(head.iter().chain(&(head.len() as u64).to_le_bytes()));
         Ok(tape)
     }
 
     /// What [`Self::into_bytes`] gave. Other bytes may make it give a wrong witness, or panic.
     pub(crate) fn from_bytes(bytes: Vec<u8>) -> Option<Self> {
-        let (head, rest) = postcard::take_from_bytes::<Head>(&bytes).ok()?;
-        let (start, wasm) = (bytes.len() - rest.len(), rest.get(head.instruction_bytes..)?);
-        let module = if head.hints.is_empty() { None } else { Some(Module::parse(wasm).ok()?) };
-        Some(Self { instructions: start..start + head.instruction_bytes, head, bytes, module })
+        let (rest, len) = bytes.split_last_chunk()?;
+        let (code, head) =
+            rest.split_at(rest.len().checked_sub(u64::from_le_bytes(*len) as usize)?);
+        let head: Head = postcard::from_bytes(head).ok()?;
+        let wasm = code.get(head.instruction_bytes..)?;
+        let module = if head.interprets() { Some(Module::parse(wasm).ok()?) } else { None };
+        Some(Self { head, bytes, module })
     }
 
     /// As it is stored.
@@ -194,12 +245,12 @@ impl Tape {
 
     /// About the memory that it holds.
     pub(crate) fn held_bytes(&self) -> u64 {
-        let rest = self.bytes.len() - self.instructions.len();
-        self.instructions.len() as u64 + BYTES_A_WASM_BYTE * rest as u64
+        let rest = self.bytes.len() - self.head.instruction_bytes;
+        self.head.instruction_bytes as u64 + BYTES_A_WASM_BYTE * rest as u64
     }
 
     fn instructions(&self) -> &[Encoded] {
-        self.bytes[self.instructions.clone()].as_chunks().0
+        self.bytes[..self.head.instruction_bytes].as_chunks().0
     }
 
     /// How many of so many inputs each thread should take. A vector takes the same time however few

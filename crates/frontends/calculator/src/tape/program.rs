@@ -36,15 +36,18 @@ pub enum Code {
     /// `(a >> n) & b`, of words.
     WordBits,
     // Hints.
-    Argument,
+    /// Makes `a` the argument or the result with the number `n`.
+    Pass,
     Call,
-    Result,
+    Passed,
     // Guards.
     AssertEqual,
     AssertFieldZero,
     // Only as instructions.
     Write,
     WriteField,
+    /// Ends a routine, or the tape.
+    Return,
     // Only as a node.
     Constant,
 }
@@ -52,18 +55,18 @@ pub enum Code {
 impl Code {
     /// In the order of their numbers.
     #[rustfmt::skip]
-    const ALL: [Self; 28] = {
+    const ALL: [Self; 29] = {
         use Code::*;
         [
             Add, Sub, Mul, And, Or, Xor, Bits, Equal, Less, Natural, Input, ToField, FieldAdd, FieldSub,
-            FieldMul, Invert, Slow, IsZero, Words, WordBits, Argument, Call, Result, AssertEqual,
-            AssertFieldZero, Write, WriteField, Constant,
+            FieldMul, Invert, Slow, IsZero, Words, WordBits, Pass, Call, Passed, AssertEqual,
+            AssertFieldZero, Write, WriteField, Return, Constant,
         ]
     };
 }
 
-/// Its numbers are those of registers, but that `to` is an address in the witness for a write, and
-/// `a` is the node's `n` for an input, a call or a result.
+/// Its numbers are those of registers, but that `to` is an address in the witness for a write and
+/// the node's `n` for a pass, and `a` is the node's `n` for an input, a call or what was passed.
 pub struct Instruction {
     pub code: Code,
     pub n: u8,
@@ -92,26 +95,32 @@ impl Instruction {
 pub const INTEGERS: usize = 0;
 pub const FIELD: usize = 1;
 pub const WORDS: usize = 2;
+/// Arguments and results.
+pub const PASSED: usize = 3;
 
 /// All of a program but its instructions.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Registers {
-    pub counts: [u32; 3],
+    pub counts: [u32; 4],
     pub integers: Vec<(u32, i64)>,
     pub constants: Vec<(u32, [u64; 4])>,
 }
 
+/// Each routine has registers of its own, and none calls itself.
+#[derive(Default)]
 pub struct Program {
     pub registers: Registers,
     pub instructions: Vec<u8>,
-    /// For one lane by itself, without its hints, in Wasmtime's instructions.
-    pub work: u64,
 }
 
 impl Registers {
     /// What they take with the widest kernel.
     pub fn bytes(&self) -> u64 {
-        self.counts.iter().zip([128, 640, 640]).map(|(&count, each)| u64::from(count) * each).sum()
+        self.counts
+            .iter()
+            .zip([128, 640, 640, 640])
+            .map(|(&count, each)| u64::from(count) * each)
+            .sum()
     }
 }
 
@@ -136,15 +145,18 @@ fn work(graph: &Graph, node: &Node) -> u64 {
             200 + Operator::ALL[node.n as usize].work(b)
         }
         Code::Invert => Operator::Invert.work(None),
-        Code::FieldMul | Code::ToField | Code::Words | Code::Argument | Code::Result => 70,
+        Code::FieldMul | Code::ToField | Code::Words => 70,
         _ => 12,
     }
 }
 
 impl Program {
-    pub fn of(graph: &Graph, wires: &[Id]) -> Self {
+    /// Appends a routine, or the tape's own code. Returns the number of its first instruction, and
+    /// its work for one lane by itself and without its hints, in Wasmtime's instructions.
+    pub fn add(&mut self, graph: &Graph, wires: &[Id]) -> (usize, u64) {
         let (last, nodes) = (last_readers(graph, wires), &graph.nodes);
-        let (mut all, mut instructions, mut total) = (Registers::default(), Vec::new(), 0);
+        let Self { registers: all, instructions } = self;
+        let (start, mut total) = (instructions.len() / size_of::<Encoded>(), 0);
         let mut writes = Vec::from_iter(wires.iter().copied().zip(0..));
         writes.sort_unstable();
         let mut writes = writes.into_iter().peekable();
@@ -165,16 +177,20 @@ impl Program {
                 Some(Value::Small(x)) => all.integers.push((to, x)),
                 Some(Value::Large(x)) => all.constants.push((to, x.0)),
                 _ => {
-                    let is_numbered = matches!(node.code, Code::Input | Code::Call | Code::Result);
+                    let is_numbered = matches!(node.code, Code::Input | Code::Call | Code::Passed);
                     let (code, a) = (node.code, if is_numbered { node.n } else { a });
-                    Instruction { code, n: node.n as u8, to, a, b }.encode(&mut instructions);
+                    if matches!(code, Code::Pass | Code::Passed) {
+                        all.counts[PASSED] = all.counts[PASSED].max(node.n + 1);
+                    }
+                    let to = if code == Code::Pass { node.n } else { to };
+                    Instruction { code, n: node.n as u8, to, a, b }.encode(instructions);
                     total += work(graph, node);
                 }
             }
             while let Some((_, address)) = writes.next_if(|write| write.0 == id) {
                 let (code, work) =
                     if own == FIELD { (Code::WriteField, 70) } else { (Code::Write, 20) };
-                Instruction { code, n: 0, to: address, a: to, b: 0 }.encode(&mut instructions);
+                Instruction { code, n: 0, to: address, a: to, b: 0 }.encode(instructions);
                 total += work;
             }
             for done in [id, node.a, if node.b == node.a { NONE } else { node.b }] {
@@ -183,6 +199,7 @@ impl Program {
                 }
             }
         }
-        Self { registers: all, instructions, work: total }
+        Instruction { code: Code::Return, n: 0, to: 0, a: 0, b: 0 }.encode(instructions);
+        (start, total)
     }
 }

@@ -41,6 +41,8 @@ pub enum Builtin {
     ToInt,
     /// Makes an element long, and takes it out of Montgomery's form.
     Normalize,
+    /// Copies the long part of an element. Older versions of circom give out a value so.
+    CopyLong,
     /// Takes so many bytes of the stack, and gives the first.
     Reserve,
     /// Copies an input: see [`accepting`].
@@ -63,6 +65,7 @@ pub fn builtin(function: u32) -> Option<Builtin> {
     Some(match function {
         0 | PRINT_ERROR => Fail,
         2 | 3 => Log,
+        4 => CopyLong,
         COPY => Copy,
         38 => CopyMany,
         39 => IsTrue,
