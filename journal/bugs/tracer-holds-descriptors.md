@@ -7,6 +7,6 @@ It happens once for each calculator and cache. Standard input, output and error 
 
 **Cause.** A child inherits every descriptor that is not marked to close on `exec`, and the caller's are not. The tracer is the first child that outlives its command.
 
-**Still open.** The child should close all from 3 on, before it opens anything. `close_range` does that on Linux, and needs unsafe code.
+**Fix.** Just before it starts a tracer, the command marks every descriptor from 3 on to close on `exec`. Closing them in the child would leave them open until that first runs.
 
-**Test.** `tests/known_issues/bug_tracer_holds_descriptors.py`.
+**Test.** `the_tracer_holds_nothing_that_its_command_has_inherited`.

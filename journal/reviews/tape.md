@@ -7,7 +7,7 @@ A reviewer who wrote none of it read the tracer and tried 0db82e59 on real proce
 | what | state |
 |---|---|
 | [A hint went on after its caller had left](../bugs/hints-outlive-their-call.md). | Fixed. |
-| [A tracer keeps the descriptors that its command inherited](../bugs/tracer-holds-descriptors.md). | Open. |
+| [A tracer keeps the descriptors that its command inherited](../bugs/tracer-holds-descriptors.md). | Fixed. |
 | A tape runs all inputs of a batch before the WebAssembly gets the first that failed. So a batch whose hints never end fails later than before, by up to twice the sample for each input. | Left. A batch that succeeds may take as long. |
 
 ## Held

@@ -13,8 +13,8 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use shardproof_circuit::Witness;
 
 use self::frames::Frames;
-use crate::batch::side_by_side;
 use crate::compiler::{self, MachineCode};
+use crate::taped::{Taped, Untaped};
 use crate::taping::Taping;
 use crate::{Bounds, Error, Input, Interest, Wanted, module::check_len};
 
@@ -26,10 +26,12 @@ const PIECE_BYTES: usize = 64 << 10;
 
 /// A compiled calculator of which this process runs no machine code. Clones share it.
 #[derive(Clone)]
-pub struct Caged {
+pub struct Caged(Taped<InChildren>);
+
+#[derive(Clone)]
+struct InChildren {
     code: Arc<MachineCode>,
     sizes: Sizes,
-    taping: Option<Arc<Taping>>,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -56,18 +58,19 @@ impl Caged {
         let Some(code) = MachineCode::compile(wasm, threads, wanted, bounds)? else {
             return Ok(None);
         };
-        Ok(Some(Self { sizes: Cage::start(&code, wanted)?.1, code: code.into(), taping: None }))
+        let untaped = InChildren { sizes: Cage::start(&code, wanted)?.1, code: code.into() };
+        Ok(Some(Self(Taped { untaped, taping: None })))
     }
 
     /// Has its module traced in a child, once it has given a witness. That may take so many `bytes`,
     /// and so may all the tapes of this process together.
     pub fn with_tape(self, wasm: &[u8], bytes: u64) -> Self {
-        Self { taping: Taping::in_service(wasm, bytes), ..self }
+        Self(Taped { taping: Taping::in_service(wasm, bytes), ..self.0 })
     }
 
     /// Whether it runs a tape by now.
     pub fn has_tape(&self) -> bool {
-        self.taping.as_ref().is_some_and(|it| it.tape().is_some())
+        self.0.taping.as_ref().is_some_and(|it| it.tape().is_some())
     }
 
     /// See [`OwnCalculator::confirms`](crate::OwnCalculator::confirms).
@@ -77,13 +80,12 @@ impl Caged {
         witness: &Witness,
         wanted: &Wanted,
     ) -> Result<bool, Error> {
-        let again = || self.in_one_child(wanted)(0, input);
-        self.taping.as_ref().map_or(Ok(true), |it| it.confirms(witness, again))
+        self.0.confirms(input, witness, wanted)
     }
 
     /// Whether its witnesses have as many values as a circuit takes.
     pub fn check_len(&self, needs: u32) -> Result<(), Error> {
-        check_len(self.sizes.witness_len, needs)
+        check_len(self.0.untaped.sizes.witness_len, needs)
     }
 
     /// Like [`Calculator::calculate`](crate::Calculator::calculate), with a child for each thread.
@@ -93,19 +95,26 @@ impl Caged {
         threads: usize,
         wanted: &Wanted,
     ) -> Result<Vec<Witness>, Error> {
-        let taped =
-            &self.taping.as_ref().map(|it| it.run(inputs, threads, wanted)).unwrap_or_default();
-        let hand = || {
-            let mut one = self.in_one_child(wanted);
-            move |number: usize, input: &Input| match taped.get(number) {
-                Some(Some(witness)) => Ok(witness.clone()),
-                _ => one(number, input),
-            }
-        };
-        side_by_side(inputs, threads, wanted, || (), hand)
+        self.0.calculate(inputs, threads, wanted, || ())
     }
 
-    fn in_one_child(&self, wanted: &Wanted) -> impl FnMut(usize, &Input) -> Result<Witness, Error> {
+    /// The most memory that all the processes take, for so many witnesses on so many threads.
+    pub fn calculating_bytes(&self, witnesses: usize, threads: usize) -> u64 {
+        let InChildren { code, sizes } = &self.0.untaped;
+        let child = sizes.memory_bytes.min(1 << 32) + 2 * code.0.len() as u64;
+        witnesses as u64 * Witness::file_bytes(sizes.witness_len) + threads as u64 * child
+    }
+
+    /// The memory that its machine code and its data take, and its module until that is traced.
+    pub fn compiled_bytes(&self) -> u64 {
+        let Taped { untaped, taping } = &self.0;
+        untaped.code.0.len() as u64 + taping.as_ref().map_or(0, |it| it.waiting_bytes())
+    }
+}
+
+impl Untaped for InChildren {
+    /// It starts at most one child.
+    fn hand(&self, wanted: &Wanted) -> impl FnMut(usize, &Input) -> Result<(Witness, u64), Error> {
         let (mut cage, bytes) = (None, Witness::file_bytes(self.sizes.witness_len) as usize);
         move |number, input| {
             let cage = match &mut cage {
@@ -118,21 +127,8 @@ impl Caged {
                 answer => answer?,
             };
             let witness = Witness::from_bytes(file).and_then(|it| it.check_values().and(Ok(it)));
-            let witness = witness.map_err(|error| failed(error.to_string()))?;
-            self.taping.iter().for_each(|it| it.learn(input, &witness, fuel));
-            Ok(witness)
+            Ok((witness.map_err(|error| failed(error.to_string()))?, fuel))
         }
-    }
-
-    /// The most memory that all the processes take, for so many witnesses on so many threads.
-    pub fn calculating_bytes(&self, witnesses: usize, threads: usize) -> u64 {
-        let child = self.sizes.memory_bytes.min(1 << 32) + 2 * self.code.0.len() as u64;
-        witnesses as u64 * Witness::file_bytes(self.sizes.witness_len) + threads as u64 * child
-    }
-
-    /// The memory that its machine code and its data take, and its module until that is traced.
-    pub fn compiled_bytes(&self) -> u64 {
-        self.code.0.len() as u64 + self.taping.as_ref().map_or(0, |it| it.waiting_bytes())
     }
 }
 

@@ -8,8 +8,9 @@ use std::sync::Arc;
 use shardproof_circuit::Witness;
 use shardproof_digest::Digest;
 
-use crate::batch::{ENDLESS, side_by_side};
+use crate::batch::ENDLESS;
 use crate::native::Native;
+use crate::taped::{Taped, Untaped};
 use crate::taping::Taping;
 use crate::{Calculator, Error, Input, Wanted};
 
@@ -22,14 +23,22 @@ const CIRCOMS_CLASS: &[u8] = b"Circom_CalcWit";
 pub struct OwnCalculator {
     /// Of its file.
     pub digest: Digest,
-    kind: Kind,
-    taping: Option<Arc<Taping>>,
+    taped: Taped<Kind>,
 }
 
 #[derive(Clone)]
 enum Kind {
     Wasm(Calculator),
     Native(Arc<Native>),
+}
+
+impl Untaped for Kind {
+    fn hand(&self, wanted: &Wanted) -> impl FnMut(usize, &Input) -> Result<(Witness, u64), Error> {
+        move |number, input| match self {
+            Self::Wasm(calculator) => calculator.one(number, input, wanted),
+            Self::Native(native) => Ok((native.one(number, input, wanted)?, 0)),
+        }
+    }
 }
 
 impl OwnCalculator {
@@ -55,7 +64,8 @@ impl OwnCalculator {
             return Err(named(&format_args!("circom's program needs {}", data.display())));
         }
         let native = Native::new(file, is_graph, witness_len).map_err(|error| named(&error))?;
-        Ok(Self { digest: Digest::of(&bytes), kind: Kind::Native(native.into()), taping: None })
+        let taped = Taped { untaped: Kind::Native(native.into()), taping: None };
+        Ok(Self { digest: Digest::of(&bytes), taped })
     }
 
     /// The same for the content of a .wasm file. It never runs outside the sandbox.
@@ -68,7 +78,12 @@ impl OwnCalculator {
         };
         calculator.check_len(witness_len)?;
         let taping = folder.and_then(|folder| Taping::in_folder(wasm, digest, &folder));
-        Ok(Self { digest, kind: Kind::Wasm(calculator), taping })
+        Ok(Self { digest, taped: Taped { untaped: Kind::Wasm(calculator), taping } })
+    }
+
+    /// Its first witness starts a trace. This waits for that, so that a benchmark times no warm-up.
+    pub fn await_trace(&self) {
+        self.taped.taping.iter().for_each(|it| it.await_trace());
     }
 
     /// For a witness of this `input` that has failed a check: whether the WebAssembly gives it too.
@@ -79,10 +94,7 @@ impl OwnCalculator {
         witness: &Witness,
         wanted: &Wanted,
     ) -> Result<bool, Error> {
-        let (Kind::Wasm(calculator), Some(taping)) = (&self.kind, &self.taping) else {
-            return Ok(true);
-        };
-        taping.confirms(witness, || Ok(calculator.one(0, input, wanted)?.0))
+        self.taped.confirms(input, witness, wanted)
     }
 
     /// See [`Calculator::calculate`]. What the circuit logs for an input that fails becomes a warning.
@@ -93,20 +105,9 @@ impl OwnCalculator {
         wanted: &Wanted,
         progress: impl Fn() + Sync,
     ) -> Result<Vec<Witness>, Error> {
-        let taped =
-            self.taping.as_ref().map(|it| it.run(inputs, threads, wanted)).unwrap_or_default();
-        let one = |number: usize, input: &Input| match &self.kind {
-            _ if let Some(Some(witness)) = taped.get(number) => Ok(witness.clone()),
-            Kind::Wasm(calculator) => {
-                let (witness, fuel) = calculator.one(number, input, wanted)?;
-                self.taping.iter().for_each(|it| it.learn(input, &witness, fuel));
-                Ok(witness)
-            }
-            Kind::Native(native) => native.one(number, input, wanted),
-        };
-        let witnesses = side_by_side(inputs, threads, wanted, progress, || one);
+        let witnesses = self.taped.calculate(inputs, threads, wanted, progress);
         if let (Err(Error::Failed { input, reason }), Kind::Wasm(calculator)) =
-            (&witnesses, &self.kind)
+            (&witnesses, &self.taped.untaped)
             && !reason.starts_with(ENDLESS)
         {
             for line in calculator.log(&inputs[*input], wanted).lines() {

@@ -1,6 +1,7 @@
 //! Getting a calculator its tape, which nobody waits for. The first witness that the WebAssembly gives
 //! starts a trace at the lowest priority, and the WebAssembly serves until that has ended.
 
+mod credit;
 mod kept;
 
 use std::io::{self, Read, Write};
@@ -15,7 +16,9 @@ use shardproof_circuit::Witness;
 use shardproof_digest::Digest;
 use shardproof_kernels::{Kernel, MAX_LANES};
 
-use crate::{Bounds, Error, Input, Interest, Sample, Tape, Wanted, cache, cage, compiler};
+pub(crate) use self::credit::Costs;
+use self::credit::Used;
+use crate::{Bounds, Input, Interest, Sample, Tape, Wanted, cache, cage, compiler};
 
 pub(crate) const ARGUMENT: &str = "trace-calculator";
 /// The tracer's own counts end it sooner. This is for a fault in those.
@@ -37,6 +40,7 @@ pub(crate) struct Taping {
     /// `None` once it is known that there will be none.
     tape: OnceLock<Option<Tape>>,
     has_erred: AtomicBool,
+    used: Mutex<Used>,
 }
 
 enum Home {
@@ -67,8 +71,8 @@ impl Taping {
     }
 
     fn new(wasm: &[u8], source: Digest, home: Home) -> Option<Arc<Self>> {
-        let (tape, has_erred) = Default::default();
-        let new = || Self { source, home, wasm: Some(wasm.to_vec()).into(), tape, has_erred };
+        let (tape, has_erred, used) = Default::default();
+        let new = || Self { source, home, wasm: Some(wasm.to_vec()).into(), tape, has_erred, used };
         Tape::may_have(wasm).then(new).map(Arc::new)
     }
 
@@ -85,22 +89,30 @@ impl Taping {
         self.tape.get()?.as_ref()
     }
 
-    /// Whether `witness` is what the WebAssembly gives `again`. If not, the tape is never run again.
-    pub fn confirms(
-        &self,
-        witness: &Witness,
-        again: impl FnOnce() -> Result<Witness, Error>,
-    ) -> Result<bool, Error> {
-        let is_same = match self.tape().map(|_| again()) {
-            None => true,
-            Some(Err(Error::Failed { .. })) => false,
-            Some(again) => again?.words() == witness.words(),
-        };
-        if !is_same {
-            tracing::error!(calculator = %self.source, "a tape gave a wrong witness, and is dropped: please report this");
-            self.has_erred.store(true, SeqCst);
+    /// For a tape that has given a wrong witness.
+    pub fn drop_for_good(&self) {
+        tracing::error!(calculator = %self.source, "a tape gave a wrong witness, and is dropped: please report this");
+        self.has_erred.store(true, SeqCst);
+    }
+
+    fn used(&self) -> MutexGuard<'_, Used> {
+        self.used.lock().expect("no holder panics")
+    }
+
+    /// Takes note of what [`Self::run`] gave for a batch of so many witnesses.
+    pub fn account(&self, taped: &[Option<Witness>], all: usize) {
+        let (Some(tape), mut used) = (self.tape(), self.used()) else { return };
+        let now = used.after(tape.costs(), [all, taped.len(), taped.iter().flatten().count()]);
+        if let (true, Home::Cache(kept)) = (std::mem::replace(&mut *used, now) != now, &self.home) {
+            kept.write_used(now);
         }
-        Ok(is_same)
+    }
+
+    /// Returns once a trace that has begun for a user's cache has ended.
+    pub fn await_trace(&self) {
+        if let Home::Cache(kept) = &self.home {
+            kept.await_trace();
+        }
     }
 
     fn settle(&self, tape: Result<Tape, String>) {
@@ -130,9 +142,12 @@ impl Taping {
         {
             let tape = Tape::from_answer(answer);
             tracing::debug!(why_not = tape.as_ref().err(), "a calculator has been traced");
+            *self.used() = kept.read_used();
             self.settle(tape);
         }
-        let Some(tape) = self.tape().filter(|_| !self.has_erred.load(SeqCst)) else {
+        let rests =
+            |tape: &Tape| self.has_erred.load(SeqCst) || self.used().is_in_debt(tape.costs());
+        let Some(tape) = self.tape().filter(|it| !rests(it)) else {
             return Default::default();
         };
         let share = |inputs: &[Input]| {

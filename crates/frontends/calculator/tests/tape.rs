@@ -298,3 +298,26 @@ fn a_tape_is_kept_unless_it_is_damaged_or_others_can_write_it_and_a_wrong_one_is
         assert_eq!(output(&wasm), 1.into());
     }
 }
+
+#[test]
+fn a_slow_tape_rests_while_it_leaves_its_inputs_and_is_then_tried_again() {
+    let (cache, interest) = (tempfile::tempdir().unwrap(), Interest::default());
+    let function =
+        |more| format!("function f(a) {{ var all[2] = [5, 6]; return all[a] + {more}; }}");
+    let [wasm, other] = [0, 10].map(|more| calling(&function(more)));
+    // Each is another command. The tape's output is 15, and the WebAssembly's is 5.
+    let output = |wasm, json: &str, count| {
+        let calculator = OwnCalculator::compile(wasm, 102, Some(cache.path())).unwrap();
+        let inputs = inputs(&format!("[{}]", vec![json; count].join(",")));
+        calculator.calculate(&inputs, 2, &interest.wanted(), || ()).unwrap()[0].get(1).unwrap()
+    };
+    let (served, left) = (r#"{"a": 0}"#, r#"{"a": 50}"#);
+    assert_eq!([&wasm, &other].map(|it| output(it, served, 1)), [5, 15].map(Into::into));
+    circom::swap_tape(cache.path(), &wasm, &other);
+    output(&wasm, left, 16);
+    assert_eq!(output(&wasm, served, 1), 15.into());
+    output(&wasm, left, 1000);
+    assert_eq!(output(&wasm, served, 1), 5.into());
+    output(&wasm, served, 15_000);
+    assert_eq!(output(&wasm, served, 1), 15.into());
+}

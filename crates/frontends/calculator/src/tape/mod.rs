@@ -32,6 +32,7 @@ use self::machine::{Effort, Machine};
 use self::module::{Module, Sections};
 use self::program::{Encoded, Program, Registers};
 use crate::module::{GROWTH_BYTES, fuel};
+use crate::taping::Costs;
 use crate::{Input, Interest, Wanted, signals};
 
 /// Beside what the sample took: enough for a small circuit whose sample takes its shortest way.
@@ -241,6 +242,10 @@ impl Tape {
     /// As it is stored.
     pub fn into_bytes(self) -> Vec<u8> {
         self.bytes
+    }
+
+    pub(crate) fn costs(&self) -> Costs {
+        Costs { tape: self.head.work, untaped: self.head.fuel }
     }
 
     /// About the memory that it holds.

@@ -4,6 +4,9 @@
 mod circom;
 
 use std::fs;
+use std::io::Read;
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
 use std::process::Command;
 
 use serde_json::{Value, json};
@@ -115,4 +118,28 @@ async fn a_leader_gives_the_same_jobs_with_a_tape_as_without() {
     eventually("the other tape", async || tapes() == 2).await;
     assert_eq!(without.code, FailureCode::UnsatisfiedWitness);
     assert_eq!(send(4, batch([3, 5])).await.failure.unwrap().reason, without.reason);
+}
+
+#[test]
+fn the_tracer_holds_nothing_that_its_command_has_inherited() {
+    let folder = Folder::new();
+    // Its trace takes about a second of CPU at the lowest priority, and its proof some milliseconds.
+    let source = "function busy(a) { var n = 0; while (n != a) { n++; } return n; }
+        template T() { signal input a; signal output b; signal c <-- busy(a); b <== c * a; }
+        component main = T();";
+    let wasm = circom::compile(folder.0.path(), "busy", source);
+    fs::write(folder.path("input"), r#"{"a": 6000000}"#).unwrap();
+    folder.run(0, "setup --gates 1024 --insecure-seed 1 --out srs");
+    folder.run(0, "keygen --srs srs --circuit busy.r1cs --out keys");
+    let prove = "exec \"$0\" prove --keys keys --calculator busy.wasm --input input --cache cache \
+                 --proof proof --public public 3>&1 >/dev/null";
+    let (mut ours, theirs) = UnixStream::pair().unwrap();
+    let mut shell = Command::new("sh");
+    shell.args(["-c", prove, OURS]).current_dir(&folder.0).stdout(OwnedFd::from(theirs));
+    assert!(shell.status().unwrap().success());
+    drop(shell);
+    ours.set_nonblocking(true).unwrap();
+    let read = ours.read(&mut [0]);
+    assert!(circom::traced(&folder.path("cache"), &wasm).metadata().unwrap().len() > 0);
+    assert_eq!(read.ok(), Some(0), "the descriptor is still open");
 }

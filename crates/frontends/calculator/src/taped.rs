@@ -1,0 +1,69 @@
+//! A calculator together with its tape: what the tape does not give is left to the calculator itself.
+
+use std::sync::Arc;
+
+use shardproof_circuit::Witness;
+
+use crate::batch::side_by_side;
+use crate::taping::Taping;
+use crate::{Error, Input, Wanted};
+
+/// A way to calculate without a tape.
+pub(crate) trait Untaped: Sync {
+    /// For one thread: gives the witness of each numbered input, and the fuel that it took.
+    fn hand(&self, wanted: &Wanted) -> impl FnMut(usize, &Input) -> Result<(Witness, u64), Error>;
+}
+
+#[derive(Clone)]
+pub(crate) struct Taped<U> {
+    pub untaped: U,
+    /// `None` if it can have no tape.
+    pub taping: Option<Arc<Taping>>,
+}
+
+impl<U: Untaped> Taped<U> {
+    pub fn calculate(
+        &self,
+        inputs: &[Input],
+        threads: usize,
+        wanted: &Wanted,
+        progress: impl Fn() + Sync,
+    ) -> Result<Vec<Witness>, Error> {
+        let taping = self.taping.as_ref();
+        let taped = &taping.map(|it| it.run(inputs, threads, wanted)).unwrap_or_default();
+        let hand = || {
+            let mut untaped = self.untaped.hand(wanted);
+            move |number: usize, input: &Input| {
+                if let Some(Some(witness)) = taped.get(number) {
+                    return Ok(witness.clone());
+                }
+                let (witness, fuel) = untaped(number, input)?;
+                taping.inspect(|it| it.learn(input, &witness, fuel));
+                Ok(witness)
+            }
+        };
+        let witnesses = side_by_side(inputs, threads, wanted, progress, hand)?;
+        taping.inspect(|it| it.account(taped, inputs.len()));
+        Ok(witnesses)
+    }
+
+    /// Whether the WebAssembly gives this witness too. If not, the tape is never run again.
+    pub fn confirms(
+        &self,
+        input: &Input,
+        witness: &Witness,
+        wanted: &Wanted,
+    ) -> Result<bool, Error> {
+        let Some(taping) = self.taping.as_ref().filter(|it| it.tape().is_some()) else {
+            return Ok(true);
+        };
+        let is_same = match self.untaped.hand(wanted)(0, input) {
+            Err(Error::Failed { .. }) => false,
+            again => again?.0.words() == witness.words(),
+        };
+        if !is_same {
+            taping.drop_for_good();
+        }
+        Ok(is_same)
+    }
+}
