@@ -13,9 +13,12 @@ const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../..");
 
 /// The smallest size of a circuit with two witnesses, where `--compiled` looks for it.
 fn make(name: &str, kept: &TempDir) -> PathBuf {
-    let folder = kept.path().join(format!("{name}-O1"));
+    make_with(name, kept.path().join(format!("{name}-O1")), "--witnesses 2")
+}
+
+fn make_with(name: &str, folder: PathBuf, flags: &str) -> PathBuf {
     let mut make = Command::new(Path::new(ROOT).join("circuits/make.mjs"));
-    let made = make.arg(name).arg(&folder).args(["--size", "1", "--witnesses", "2"]).output();
+    let made = make.arg(name).arg(&folder).args(["--size", "1"]).args(flags.split(' ')).output();
     let made = made.expect("scripts/install/npm asks for Node.js");
     assert!(made.status.success(), "{}", String::from_utf8_lossy(&made.stderr));
     folder
@@ -77,6 +80,19 @@ fn copies_fill_the_size_and_two_witnesses_serve_more_jobs() {
     let report = report(&format!("{kind} --gates 2^13 --jobs 4 --check-local"));
     assert_eq!((&report["verified"], &report["equal_to_local"]), (&4.into(), &4.into()));
     assert!((1 << 12..=1 << 13).contains(&report["gates"].as_u64().unwrap()), "{report}");
+}
+
+#[test]
+fn tenants_start_from_inputs_by_the_library_and_by_commands() {
+    let kept = TempDir::new().unwrap();
+    make("poseidon", &kept);
+    make_with("poseidon", kept.path().join("poseidon-O1-x1"), "--serial --witnesses 61");
+    let kind = format!("--kind poseidon --compiled {} --from-inputs", kept.path().display());
+    let batches = format!("{kind} --gates 8 --witnesses 8 --scheme powers --width 2 --jobs 2");
+    let binaries = Path::new(env!("CARGO_BIN_EXE_shardproof")).parent().unwrap().display();
+    for way in [String::new(), format!(" --binaries {binaries}")] {
+        assert_eq!(report(&format!("{batches}{way}"))["verified"], 2);
+    }
 }
 
 #[test]

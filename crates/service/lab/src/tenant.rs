@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
+use shardproof_calculator::{Input, Interest};
 use shardproof_client::{
     CircuitInfo, Client, ClientConfig, RegisterOptions, SubmitOptions, Submitted,
 };
@@ -43,7 +44,7 @@ pub struct Batch {
     pub number: u64,
     /// The witnesses' inputs, one after another.
     pub public: Vec<Fr>,
-    /// The .wtns files.
+    /// The .wtns files, or the JSON inputs.
     pub witnesses: Vec<TempPath>,
 }
 
@@ -71,6 +72,12 @@ pub struct Proved {
     pub fetched_after: Duration,
 }
 
+impl Batch {
+    fn inputs(&self) -> Result<Vec<Input>> {
+        Ok(Input::read(&self.witnesses)?.into_iter().map(|(_, input)| input).collect())
+    }
+}
+
 impl Sent {
     /// A batch that was `due` then, and has just been acknowledged.
     pub(crate) fn new(batch: &Batch, submitted: &Submitted, due: Instant) -> Self {
@@ -91,6 +98,24 @@ impl Batches {
     /// Generates the next batch, with its witnesses in `dir`. It blocks.
     pub fn next(&self, witnesses: u16, dir: &Path) -> Result<Batch> {
         self.numbered(self.take_number(), witnesses, dir)
+    }
+
+    /// If there is one, the batches are its JSON inputs.
+    pub fn calculator(&self) -> Option<&Path> {
+        self.witnesses.calculator()
+    }
+
+    /// Has the calculator traced into the client's cache, as a tenant's earlier batches would have.
+    async fn trace(&self, client: &Client, circuit: Digest) -> Result<()> {
+        let Some(file) = self.calculator() else { return Ok(()) };
+        let calculator = client.open_calculator(circuit, file).await?;
+        let inputs = self.numbered(0, 1, &std::env::temp_dir())?.inputs()?;
+        let trace = move || {
+            calculator.calculate(&inputs, 1, &Interest::default().wanted(), || ())?;
+            calculator.await_trace();
+            Ok(())
+        };
+        tokio::task::spawn_blocking(trace).await?
     }
 
     /// The number of the next batch, for a caller who will generate it.
@@ -135,7 +160,13 @@ impl Tenant {
         options: RegisterOptions,
     ) -> Result<Self> {
         let tenant = Self::without_shards(name, config, witnesses, file, options).await?;
-        tenant.client.prepare(tenant.circuit.id).await?;
+        let (client, id) = (&tenant.client, tenant.circuit.id);
+        client.prepare(id).await?;
+        if let Some(file) = tenant.batches.calculator() {
+            client.set_calculator(id, file).await?;
+            tenant.batches.trace(client, id).await?;
+            client.prepare_calculator(id).await?;
+        }
         Ok(tenant)
     }
 
@@ -169,9 +200,12 @@ impl Tenant {
 
     /// Its first half, after which the batch's witnesses are not needed.
     pub async fn send(&self, batch: &Batch, options: SubmitOptions, due: Instant) -> Result<Sent> {
-        let sending =
-            self.client.submit_all(self.circuit.id, batch.number, &batch.witnesses, options);
-        Ok(Sent::new(batch, &sending.await?, due))
+        let (client, id, number) = (&self.client, self.circuit.id, batch.number);
+        let submitted = match self.batches.calculator() {
+            Some(_) => client.submit_inputs(id, number, batch.inputs()?, options, || ()).await,
+            None => client.submit_all(id, number, &batch.witnesses, options).await,
+        };
+        Ok(Sent::new(batch, &submitted?, due))
     }
 
     /// Its second half.

@@ -94,9 +94,10 @@ impl CommandLineTenant {
         let file = Digest::of_files([workload.circuit.clone()])?;
         let path =
             format!("/v1/circuits/{}", CircuitInfo::first_id(file, Slotting::of(witnesses, width)));
+        let calculator = workload.witnesses.calculator().map(|file| ("--calculator", file));
         // Registering again would have the service check every key, for a minute at full size.
         let circuit: Registered = match observer.get(&path).await {
-            Ok(known) if chunk_size.is_none() => known,
+            Ok(known) if chunk_size.is_none() && calculator.is_none() => known,
             _ => {
                 let cut = chunk_size.map(|size| format!("--chunk-size {size}"));
                 let stack = witnesses.map(|most| format!(" --witnesses {most}"));
@@ -104,7 +105,8 @@ impl CommandLineTenant {
                 let register = String::from_iter(
                     [Some("register ".into()), cut, stack, wide].into_iter().flatten(),
                 );
-                commands.run(&register, &[("--circuit", &workload.circuit)]).await?
+                let files = [("--circuit", &*workload.circuit)].into_iter().chain(calculator);
+                commands.run(&register, &Vec::from_iter(files)).await?
             }
         };
         let key = observer.bytes(&format!("/v1/circuits/{}/verifying-key", circuit.id)).await?;
@@ -163,7 +165,8 @@ impl Submitter for CommandLineTenant {
         if options.slicing != Slicing::Auto {
             submit += &format!(" --slicing {}", options.slicing);
         }
-        let witnesses: Vec<_> = batch.witnesses.iter().map(|file| ("--witness", &**file)).collect();
+        let flag = if self.batches.calculator().is_some() { "--input" } else { "--witness" };
+        let witnesses: Vec<_> = batch.witnesses.iter().map(|file| (flag, &**file)).collect();
         self.commands.run::<IgnoredAny>(&submit, &witnesses).await?;
         let upload_s = due.elapsed().as_secs_f64();
         stocked.discard();

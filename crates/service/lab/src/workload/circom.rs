@@ -14,6 +14,7 @@ use shardproof_circuit::{Circuit, Copies, R1csChoice, Witness};
 use shardproof_digest::Digest;
 
 use super::folder::witness_files;
+use super::inputs::{self, POOL};
 use super::{Format, Options, Witnesses, Workload};
 
 pub(super) const NAMES: [&str; 5] = ["payments", "sha256", "curve", "bigint", "poseidon"];
@@ -33,7 +34,7 @@ pub(super) fn prepare(
     circuit: PathBuf,
 ) -> Result<Workload> {
     let kept = options.compiled.clone().unwrap_or_else(|| Path::new(SOURCES).join("compiled"));
-    let folder = compile(name, &kept)?;
+    let folder = compile(name, kept.join(format!("{name}-O1")), &[])?;
     let r1cs = fs::read(folder.join("circuit.r1cs"))?;
     // With its links.
     Copies::new(&r1cs, 1)?.write_r1cs(&circuit)?;
@@ -42,6 +43,11 @@ pub(super) fn prepare(
     let gates_each = Circuit::from_r1cs_file(&circuit, counted)?.gates();
     fs::remove_file(&circuit)?;
     let count = (options.circuit_gates() / gates_each).max(1);
+    if options.from_inputs {
+        let flags = [format!("--times={count}"), "--serial".into(), format!("--witnesses={POOL}")];
+        let folder = compile(name, kept.join(format!("{name}-O1-x{count}")), &flags)?;
+        return inputs::prepare(name, &folder, count * gates_each, seed);
+    }
     let copies = Copies::new(&r1cs, count.try_into()?)?;
     let witnesses = witness_files(&folder.join("witnesses"))?.into_iter().map(Witness::open);
     let witnesses = witnesses.collect::<Result<_, _>>()?;
@@ -78,13 +84,13 @@ pub(super) fn prepare(
     })
 }
 
-/// The circuit's folder under `kept`, made unless it is there.
-fn compile(name: &str, kept: &Path) -> Result<PathBuf> {
-    let folder = kept.join(format!("{name}-O1"));
+/// Makes the circuit's folder, unless it is there.
+fn compile(name: &str, folder: PathBuf, flags: &[String]) -> Result<PathBuf> {
     if !folder.exists() {
         tracing::info!("compiling {name} into {}", folder.display());
         let mut make = Command::new("node");
-        let made = make.arg(Path::new(SOURCES).join("make.mjs")).arg(name).arg(&folder).output();
+        make.arg(Path::new(SOURCES).join("make.mjs")).arg(name).arg(&folder);
+        let made = make.args(flags).output();
         let advice = "run scripts/install/npm, or bring compiled circuits and give --compiled";
         let made = made.with_context(|| format!("cannot run node: {advice}"))?;
         let complaint = String::from_utf8_lossy(&made.stderr);

@@ -2,12 +2,13 @@
 
 mod circom;
 mod folder;
+mod inputs;
 
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::sync::Arc;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use shardproof_circuit::generate::{self, Generator};
 use shardproof_circuit::{Witness, size};
 
@@ -39,6 +40,12 @@ pub struct Options {
     /// Do not use the quintic layout for a circom kind.
     #[arg(long, conflicts_with_all = ["circuit", "binaries"])]
     row_by_row: bool,
+    // It plays a rollup that has only JSON. Off, since the circuit is then compiled at its full
+    // size, and tenants need a core-second for each batch. Turn it on to time a batch from its
+    // inputs: journal/interleaved-witnesses.md.
+    /// Tenants start from a circom kind's JSON inputs, and calculating is part of each job's time.
+    #[arg(long, conflicts_with_all = ["circuit", "check_local", "row_by_row"])]
+    from_inputs: bool,
     /// Where compiled circom circuits are kept [default: circuits/compiled in the source tree].
     #[arg(long, env = "SHARDPROOF_COMPILED")]
     compiled: Option<PathBuf>,
@@ -81,8 +88,13 @@ impl FromStr for Kind {
 
 /// Witnesses of one circuit. Each number has a statement of its own, and always the same one.
 pub trait Witnesses: Send + Sync + 'static {
-    /// Writes this number's witness to a .wtns file.
+    /// Writes this number's witness to a .wtns file, and returns at least its public inputs.
     fn write(&self, number: u64, path: &Path) -> Result<Witness>;
+
+    /// If there is one, the files are its JSON inputs instead.
+    fn calculator(&self) -> Option<&Path> {
+        None
+    }
 }
 
 impl Witnesses for Generator {
@@ -94,6 +106,10 @@ impl Witnesses for Generator {
 impl Witnesses for Arc<dyn Witnesses> {
     fn write(&self, number: u64, path: &Path) -> Result<Witness> {
         (**self).write(number, path)
+    }
+
+    fn calculator(&self) -> Option<&Path> {
+        (**self).calculator()
     }
 }
 
@@ -141,6 +157,10 @@ impl Workload {
             (Some((file, witness_dir)), _) => folder::prepare(file, witness_dir, format, circuit),
             (None, Kind::Circom(name)) => circom::prepare(name, options, format, seed, circuit),
             (None, Kind::Generated(kind)) => {
+                ensure!(
+                    !options.from_inputs,
+                    "--from-inputs needs a --kind that is written in circom"
+                );
                 Self::generate(kind, options.circuit_gates(), seed, circuit)
             }
         }
