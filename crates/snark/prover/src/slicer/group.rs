@@ -30,7 +30,7 @@ impl<'a> Group<'a> {
         witnesses: usize,
     ) -> usize {
         let gains = witnesses >= LEAST_WITNESSES && KeptConstraints::go_with(relation);
-        if gains && relation.table().is_none() { kernel.run(Lanes) } else { 1 }
+        if gains && relation.table().is_none() { kernel.lanes() } else { 1 }
     }
 
     /// `None` if these are no group.
@@ -60,16 +60,6 @@ impl<'a> Group<'a> {
     /// Each witness's slice. They count only if the group [satisfies](Self::satisfies) every run.
     pub fn unchecked_slices(&self, carried: &[Carried]) -> Option<Vec<Vec<u8>>> {
         self.kernel.run(Send(self, carried))
-    }
-}
-
-struct Lanes;
-
-impl Pass for Lanes {
-    type Output = usize;
-
-    fn run<P: Packed>(self) -> usize {
-        P::LANES
     }
 }
 
