@@ -82,3 +82,6 @@ pub use shard::Shard;
 pub use slicer::{
     Carried, Group, Left, SliceError, first_broken_constraint, slice, slice_in_order,
 };
+
+/// For a lookup on every row, where the standard hasher would take a tenth of a proof's time.
+type HashMap<K, V> = std::collections::HashMap<K, V, foldhash::fast::RandomState>;

@@ -3,16 +3,16 @@
 //! The table's rows come after every lookup. So the reads are gathered chunk by chunk, the table's
 //! chunks take their counts out, and what is left at the end is not in the table.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 
 use ark_ff::AdditiveGroup;
 use shardproof_circuit::{Constraint, Failure};
 use shardproof_relation::Entry;
 use shardproof_verifier::Fr;
 
-use crate::Shard;
 use crate::rows::{WitnessRows, map};
 use crate::symbolic::Graph;
+use crate::{HashMap, Shard};
 
 /// How many rows have their tuples in memory at once.
 const PIECE: usize = 1 << 12;
@@ -44,7 +44,7 @@ pub(crate) struct Tally(HashMap<Box<[Fr]>, Read>);
 impl Tally {
     pub fn of(shard: &Shard, values: &[Fr]) -> Self {
         let lookups: Vec<_> = shard.relation.lookups().iter().map(|lookup| &lookup.entry).collect();
-        let mut reads = HashMap::<Box<[Fr]>, Read>::new();
+        let mut reads = HashMap::<Box<[Fr]>, Read>::default();
         each_tuple(shard, values, &shard.reading, &lookups, |row, lookup, tuple| {
             if let Some(read) = reads.get_mut(tuple) {
                 read.count += 1;

@@ -1,18 +1,17 @@
 //! A chunk's rows and wiring. Decoding is a copy and one pass over the cells, because the slicer
 //! does it for every chunk inside a job's latency. `docs/chunks.md` has the format.
 
-use std::collections::HashMap;
 use std::sync::OnceLock;
 
 use shardproof_circuit::{KeptConstraints, Row};
 use shardproof_relation::{Columns, Relation};
 use shardproof_verifier::Fr;
 
-use crate::Refusal;
 use crate::derivation::Derivation;
 use crate::needs::Needs;
 use crate::selectors;
 use crate::words::held_as;
+use crate::{HashMap, Refusal};
 
 const MAGIC: &[u8; 8] = b"SPshard3";
 
@@ -105,7 +104,7 @@ impl Shard {
         rows: &[Row],
     ) -> Self {
         let (mut shard, mut kinds) =
-            (Self::empty(relation.clone(), first_row, context), HashMap::new());
+            (Self::empty(relation.clone(), first_row, context), HashMap::default());
         for row in rows {
             let next = kinds.len() as u32;
             shard.kinds.push(*kinds.entry(row.fixed).or_insert_with(|| {

@@ -3,14 +3,12 @@
 //! A value that is in several rows is multiplied once, by the sum of their points: one addition for
 //! each repeat, where a term of an MSM takes nearly twenty.
 
-use std::collections::HashMap;
-
 use ark_bn254::G1Projective;
 use ark_ff::{AdditiveGroup, Field};
 use shardproof_kernels::Bases;
 use shardproof_verifier::Fr;
 
-use crate::Shard;
+use crate::{HashMap, Shard};
 
 /// The group of all rows that hold 1.
 const ONES: u32 = 0;
@@ -72,7 +70,7 @@ impl Groups {
 
 /// A column with few distinct values, as the helper of a lookup into a small table has.
 pub(crate) fn commit_by_value(column: &[Fr], bases: &Bases) -> G1Projective {
-    let (mut groups, mut values) = (HashMap::new(), Vec::new());
+    let (mut groups, mut values) = (HashMap::default(), Vec::new());
     let group = |&value: &Fr| match value == Fr::ZERO {
         true => NO_GROUP,
         false => *groups.entry(value).or_insert_with(|| {
