@@ -27,8 +27,8 @@ const OTHER_FIELDS: [(&str, &str); 9] = [
 pub const FIRST_TAG: u64 = 5_309_735;
 const FIRST_GKR_TAG: u64 = 1 << 32;
 
-pub const TABLES_OF_VARIABLES: &str = "tables of variables, as `logderivlookup` makes, are not \
-     supported: use `selector.Mux`, or a table of constants";
+pub const TABLES_OF_VARIABLES: &str = "tables of variables are not supported, and \
+     `logderivlookup` makes one even of constants: use `selector.Mux`";
 const GKR: &str = "GKR is not supported: write that part of the circuit without it";
 const SPARSE: &str = "it is Plonk's sparse system: compile the circuit with `r1cs.NewBuilder`";
 

@@ -1,8 +1,8 @@
 //! Checks that a reduced system implies its file. It shares no algebra with the removal, and reads
 //! the reduced constraints as the conversion does.
 //!
-//! It draws a secret random value for the challenge and for each of the file's wires, and works out
-//! the new wires. Then it goes through the file's own constraints that were not kept, with numbers:
+//! It draws a secret random value for the challenge and for every wire, and works out the new wires
+//! that have a definition. Then it goes through the file's own constraints that were not kept, with numbers:
 //!
 //! - One with a wire that nothing has had must be solved for that wire, whatever the witness. So it
 //!   may divide only by a multiple of a power of the challenge, plus wires that do not depend on that.
@@ -10,7 +10,8 @@
 //!   times its power of the challenge, and its lookup's fractions.
 //!
 //! Two rational functions that agree at such a point are the same, but for a chance below 2^-100.
-//! A lookup's fractions can be made zero if its counts are free, which is checked too.
+//! A lookup's fractions can be made zero if its counts are free, and each read is an entry. So the read
+//! must follow from wires that the rows look up, and be an entry for every choice of their entries.
 
 use std::collections::{BTreeMap, HashSet};
 use std::ops::{Add, Mul, Sub};
@@ -20,7 +21,7 @@ use ark_ff::{AdditiveGroup, Field, PrimeField};
 use rand::RngExt;
 use shardproof_circuit::{Combination, Constraints};
 
-use crate::reduced::{Lookup, Reduced, Role};
+use crate::reduced::{Cell, Lookup, Read, Reduced, Role};
 
 type Fault = &'static str;
 
@@ -38,7 +39,7 @@ pub fn check(reduced: &Reduced) -> Result<(), Fault> {
     let mut rng = rand::rng();
     let mut draw = || Fr::from_le_bytes_mod_order(&rng.random::<[u8; 32]>());
     let mut point = Point {
-        values: (0..system.wires()).map(|_| Ratio::whole(draw())).collect(),
+        values: (0..reduced.wires()).map(|_| Ratio::whole(draw())).collect(),
         kinds: vec![Kind::Unused; reduced.wires() as usize],
     };
     point.kinds[..=system.public() as usize].fill(Kind::Proved);
@@ -50,35 +51,32 @@ pub fn check(reduced: &Reduced) -> Result<(), Fault> {
     };
     for at in all {
         let sides = reduced.read(at).map_err(|_| UNREADABLE)?;
-        let (wires, next) =
-            (|side: usize| sides[side].terms.iter().map(|it| it.0 as usize), point.values.len());
-        (0..3).flat_map(wires).for_each(|wire| point.kinds[wire] = Kind::Proved);
-        let Some(added) = reduced.added_at(at) else {
-            kept.push(at);
-            continue;
-        };
-        let known = if matches!(added.role, Role::Definition) { 0..2 } else { 0..3 };
-        require(
-            known.flat_map(wires).all(|wire| wire < next),
-            "a wire came before its definition",
-        )?;
-        match added.role {
-            Role::Definition => {
-                let own = Combination::of(vec![(next as u32, Fr::ONE)]);
-                require(sides[2] == own, "a definition is not of the next wire")?;
-                point.values.push(point.total(&sides[0]) * point.total(&sides[1]));
+        let wires = |side: usize| sides[side].terms.iter().map(|it| it.0 as usize);
+        (0..2).flat_map(wires).for_each(|wire| point.kinds[wire] = Kind::Proved);
+        match reduced.added_at(at).map(|added| (added.source, added.role)) {
+            None => kept.push((at.number, at.offset)),
+            Some((source, Role::Coefficient(degree))) => {
+                miss(source, Ratio::whole(x.pow([degree])) * point.excess(&sides));
             }
-            Role::Coefficient(degree) => {
-                miss(added.source, Ratio::whole(x.pow([degree])) * point.excess(&sides));
+            Some((_, Role::Definition | Role::Rest(_))) => {
+                let own = wires(2).next().filter(|&own| own >= system.wires() as usize);
+                let own =
+                    own.filter(|&own| sides[2] == Combination::of(vec![(own as u32, Fr::ONE)]));
+                let own = own.filter(|&own| point.kinds[own] == Kind::Unused);
+                let own = own.ok_or("a definition is not of a new wire")?;
+                point.values[own] = point.total(&sides[0]) * point.total(&sides[1]);
             }
         }
+        wires(2).for_each(|wire| point.kinds[wire] = Kind::Proved);
     }
-    require(point.values.len() == point.kinds.len(), "a new wire has no definition")?;
-    for &wire in reduced.lookups.iter().flat_map(|lookup| &lookup.table.reads) {
+    let reads = reduced.lookups.iter().flat_map(|lookup| &lookup.reads);
+    let summed = reads.flat_map(|read| reduced.sum(read.sum).terms).map(|term| term.0);
+    for wire in summed.chain(reduced.tables.iter().flat_map(|it| it.reads.iter().copied())) {
         point.kinds[wire as usize] = Kind::Proved;
     }
     for lookup in &reduced.lookups {
-        miss(lookup.source, point.fractions(lookup, challenge)?);
+        point.reads_are_entries(reduced, lookup)?;
+        miss(lookup.source, point.fractions(reduced, lookup, challenge)?);
     }
     require(point.kinds[challenge as usize] == Kind::Unused, "the challenge is still there")?;
     // All inputs and committed wires are among these, so none may be solved for.
@@ -86,7 +84,9 @@ pub fn check(reduced: &Reduced) -> Result<(), Fault> {
     point.kinds[challenge as usize] = Kind::Power;
 
     let mut kept = kept.into_iter().peekable();
-    for &at in system.constraints().iter().filter(|&at| kept.next_if_eq(at).is_none()) {
+    for &at in
+        system.constraints().iter().filter(|at| kept.next_if_eq(&(at.number, at.offset)).is_none())
+    {
         let sides = system.read(at).map_err(|_| UNREADABLE)?;
         let excess = point.solve(&sides).map(|()| point.excess(&sides))?;
         let rest = excess - misses.remove(&at.number).unwrap_or(Ratio::whole(Fr::ZERO));
@@ -125,12 +125,44 @@ impl Point {
         self.total(a) * self.total(b) - self.total(c)
     }
 
+    /// Whether each read is an entry, in every solution of the reduced system.
+    fn reads_are_entries(&self, reduced: &Reduced, lookup: &Lookup) -> Result<(), Fault> {
+        let (entries, mut tried) = (HashSet::<_>::from_iter(&lookup.entries), HashSet::new());
+        for Read { sum, cells } in &lookup.reads {
+            let (sum, cells) = (reduced.sum(*sum), Vec::from_iter(cells.iter().flatten()));
+            let table = |number: u32| &reduced.tables[number as usize];
+            let wire = |cell: &&Cell| table(cell.table).reads.get(cell.place as usize).copied();
+            let wires = cells.iter().map(wire).collect::<Option<Vec<_>>>();
+            let wires = wires.ok_or("a read is in no row")?;
+            // The read must be `factor·Σ wires + constant`.
+            let (factor, constant) = match (&sum.terms[..], &wires[..]) {
+                ([], []) => (Fr::ZERO, sum.constant),
+                (&[(own, factor)], &[wire]) if own == wire => (factor, sum.constant),
+                _ => (Fr::ONE, Fr::ZERO),
+            };
+            let total: Fr = wires.iter().map(|&wire| self.values[wire as usize].above).sum();
+            require(self.total(&sum).above == factor * total + constant, "a read is in no row")?;
+            let tables = Vec::from_iter(cells.iter().map(|cell| cell.table));
+            if tried.insert((factor, constant, tables.clone())) {
+                let sums = tables.iter().fold(vec![constant], |sums, &number| {
+                    let more = |sum| table(number).entries.iter().map(move |it| sum + factor * it);
+                    sums.into_iter().flat_map(more).collect()
+                });
+                require(sums.iter().all(|it| entries.contains(it)), "a read may be no entry")?;
+            }
+        }
+        Ok(())
+    }
+
     /// Their sum at this point, if some counts make it zero whenever each read is an entry.
-    fn fractions(&mut self, lookup: &Lookup, challenge: u32) -> Result<Ratio, Fault> {
-        let Lookup { power, weight, table, constant_reads, counts, .. } = lookup;
-        let entries = HashSet::<_>::from_iter(&table.entries);
-        require(constant_reads.iter().all(|it| entries.contains(it)), "a constant is no entry")?;
-        require(counts.len() == table.entries.len() && *power > 0, "a table is malformed")?;
+    fn fractions(
+        &mut self,
+        reduced: &Reduced,
+        lookup: &Lookup,
+        challenge: u32,
+    ) -> Result<Ratio, Fault> {
+        let Lookup { power, weight, reads, entries, counts, .. } = lookup;
+        require(counts.len() == entries.len() && *power > 0, "a table is malformed")?;
         for &(count, factor) in counts {
             let was = std::mem::replace(&mut self.kinds[count as usize], Kind::Count);
             let is_free = was == Kind::Unused && count < challenge && factor != Fr::ZERO;
@@ -139,9 +171,9 @@ impl Point {
         // None of these wires depends on the challenge, so each is whole.
         let value = |wire: u32| self.values[wire as usize].above;
         let x = value(challenge).pow([*power]);
-        let reads = table.reads.iter().map(|&wire| value(wire)).chain(constant_reads.clone());
+        let reads = reads.iter().map(|read| self.total(&reduced.sum(read.sum)).above);
         let counts = counts.iter().map(|&(count, factor)| factor * value(count));
-        let all = reads.map(|read| (*weight, read)).chain(counts.zip(table.entries.clone()));
+        let all = reads.map(|read| (*weight, read)).chain(counts.zip(entries.iter().copied()));
         let all = all.map(|(above, pole)| Ratio { above, below: x - pole });
         Ok(all.fold(Ratio::whole(Fr::ZERO), Ratio::add))
     }

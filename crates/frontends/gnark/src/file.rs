@@ -200,6 +200,15 @@ impl System {
         Ok(unread.next()?..unread.next()?)
     }
 
+    /// As [`Constraints::read`], in the memory of other sides.
+    pub(crate) fn read_into(&self, at: Located, sides: &mut [Combination; 3]) -> Result<()> {
+        sides.iter_mut().for_each(|side| side.terms.clear());
+        let push = |side: usize, wire, &k: &Fr| sides[side].terms.push((wire, k));
+        self.terms(at.number, &mut self.at(at), push)?;
+        sides.iter_mut().for_each(|side| *side = Combination::of(std::mem::take(&mut side.terms)));
+        Ok(())
+    }
+
     fn at(&self, Located { offset, .. }: Located) -> Calldata<'_> {
         Calldata(&self.calldata[offset..])
     }
@@ -223,9 +232,8 @@ impl Constraints for System {
     }
 
     fn read(&self, at: Located) -> Result<[Combination; 3]> {
-        let mut sides = [Vec::new(), Vec::new(), Vec::new()];
-        self.terms(at.number, &mut self.at(at), |side, wire, &k| sides[side].push((wire, k)))?;
-        Ok(sides.map(Combination::of))
+        let mut sides = Default::default();
+        self.read_into(at, &mut sides).map(|()| sides)
     }
 }
 

@@ -1,28 +1,34 @@
 //! Imports what gnark's `WriteTo` writes of an R1CS, and of its solved witness. See `docs/gnark.md`.
 //!
 //! A system with no challenge is converted as a .r1cs file is, straight from its own file. One that
-//! has a challenge first goes through its `removal`, which `check` confirms.
+//! has a challenge first goes through its `removal`, and gets `tables` for its lookups. `check`
+//! confirms both.
 //!
 //! The rows decide a verifying key, so a file must give the same ones in every later version.
 
 mod body;
 mod check;
 mod file;
+mod order;
 mod packed;
 mod reduced;
 mod removal;
 mod solved;
+mod tables;
 #[cfg(test)]
 mod tests;
 
 use ark_bn254::Fr;
 use shardproof_circuit::{
-    Circuit, Constraints, Conversion, R1csChoice, Result, Witness, ensure, malformed, tables,
+    Circuit, Constraints, Conversion, R1csChoice, Result, Witness, ensure, malformed,
 };
 
 pub use crate::file::System;
 use crate::reduced::Reduced;
 pub use crate::solved::{is_witness, witness};
+
+type HashMap<K, V> = std::collections::HashMap<K, V, foldhash::fast::RandomState>;
+type HashSet<K> = std::collections::HashSet<K, foldhash::fast::RandomState>;
 
 /// A system without its challenge.
 pub struct Import<'a>(Reduced<'a>);
@@ -46,8 +52,7 @@ impl Import<'_> {
                 "removing the challenge failed its own check, as {fault}: please report that"
             )
         })?;
-        let tables = self.0.lookups.iter().map(|lookup| &lookup.table);
-        let tables = Vec::from_iter(tables.filter(|table| !table.reads.is_empty()));
+        let tables = Vec::from_iter(self.0.tables.iter().filter(|table| !table.reads.is_empty()));
         if tables.is_empty() {
             return how.convert(&self.0);
         }
@@ -55,7 +60,7 @@ impl Import<'_> {
             !matches!(how.choice, R1csChoice::Given(_)),
             "it reads tables, so it has only the layout `tables`: leave out --layout"
         );
-        tables::convert(&self.0, &tables, how.progress)
+        shardproof_circuit::tables::convert(&self.0, &tables, how.progress)
     }
 
     /// The witness of that circuit, from the content of a solved witness's file. It has gnark's

@@ -7,43 +7,32 @@ use ark_bn254::Fr;
 use ark_ff::{AdditiveGroup, Field};
 use shardproof_circuit::{Combination, Result, Term, ensure, malformed};
 
-use super::inverse;
+use super::budget::{Budget, too_large};
+use super::products::{Factor, Multiplier, Product};
 
 /// Far below the modulus, so that a random challenge tells two values apart.
 const MAX_DEGREE: i64 = 1 << 40;
-/// The terms that may be written for each of the file's, and beside those.
-const WORK_A_TERM: u64 = 16;
-const LEAST_WORK: u64 = 1 << 20;
 
-/// Keeps time and memory in proportion to the file.
-pub struct Budget(u64);
-
-impl Budget {
-    pub fn for_terms(terms: u64) -> Self {
-        Self(LEAST_WORK + WORK_A_TERM * terms)
-    }
-
-    fn spend(&mut self, terms: usize) -> Result<()> {
-        self.0 = self.0.checked_sub(terms as u64).ok_or_else(too_large)?;
-        Ok(())
-    }
-}
-
-fn too_large() -> shardproof_circuit::Error {
-    malformed!("its polynomials in the challenge are too large, as when the challenge is hashed")
-}
-
-/// Terms are not merged until they have to be.
+/// Terms are not merged, and polynomials of limbs are not multiplied, until they have to be.
 #[derive(Clone, Default)]
 pub struct Value {
     /// Each is a degree less `shift`, and a term. Wire 0 is the constant 1.
     terms: Vec<(i64, Term)>,
+    products: Vec<Pending>,
     /// So that Horner's rule takes linear time.
     shift: i64,
     /// No degree is higher.
     top: i64,
     /// Each is the number of a fraction, and its weight.
     fractions: Vec<(u32, Fr)>,
+}
+
+/// `X^(low + shift)` times a product of polynomials in `X^step`.
+#[derive(Clone)]
+struct Pending {
+    low: i64,
+    step: i64,
+    product: Product,
 }
 
 /// `(X^power − at)/scale`, which is not zero for any values of the free wires.
@@ -58,11 +47,11 @@ type Coefficients = Vec<(u64, Combination)>;
 
 impl Value {
     pub fn challenge() -> Self {
-        Self { shift: 1, top: 1, ..Self::free(vec![(0, Fr::ONE)]) }
+        Self { shift: 1, top: 1, ..Self::free([(0, Fr::ONE)].into_iter()) }
     }
 
-    pub fn free(terms: Vec<Term>) -> Self {
-        let terms = terms.into_iter().filter(|term| term.1 != Fr::ZERO);
+    pub fn free(terms: impl Iterator<Item = Term>) -> Self {
+        let terms = terms.filter(|term| term.1 != Fr::ZERO);
         Self { terms: terms.map(|term| (0, term)).collect(), ..Self::default() }
     }
 
@@ -71,13 +60,14 @@ impl Value {
     }
 
     fn len(&self) -> usize {
-        self.terms.len() + self.fractions.len()
+        self.terms.len() + self.products.len() + self.fractions.len()
     }
 
     pub fn scale(&mut self, factor: Fr, budget: &mut Budget) -> Result<()> {
         if factor != Fr::ONE {
             budget.spend(self.len())?;
             self.terms.iter_mut().for_each(|(_, term)| term.1 *= factor);
+            self.products.iter_mut().for_each(|it| it.product.weight *= factor);
             self.fractions.iter_mut().for_each(|fraction| fraction.1 *= factor);
         }
         Ok(())
@@ -97,18 +87,17 @@ impl Value {
         let gap = other.shift - self.shift;
         self.terms
             .extend(other.terms.iter().map(|&(at, (wire, k))| (at + gap, (wire, k * factor))));
+        self.products.extend(other.products.iter().cloned().map(|mut own| {
+            own.low += gap;
+            own.product.weight *= factor;
+            own
+        }));
         self.fractions.extend(other.fractions.iter().map(|&(number, k)| (number, k * factor)));
         self.top = self.top.max(other.top);
         Ok(())
     }
 
-    /// `define` gives a wire for the product of two sums.
-    pub fn times(
-        mut self,
-        mut other: Self,
-        budget: &mut Budget,
-        define: &mut dyn FnMut(&Combination, &Combination) -> Result<u32>,
-    ) -> Result<Self> {
+    pub fn times(mut self, mut other: Self, multiplier: &mut Multiplier) -> Result<Self> {
         let top =
             Some(self.top + other.top).filter(|&top| top <= MAX_DEGREE).ok_or_else(too_large)?;
         if self.as_monomial().is_some() {
@@ -117,22 +106,19 @@ impl Value {
         let of_fractions = "it multiplies a fraction of the challenge by more than a constant";
         if let Some((degree, factor)) = other.as_monomial() {
             ensure!(degree == 0 || self.fractions.is_empty(), "{of_fractions}");
-            self.scale(factor, budget)?;
+            self.scale(factor, &mut multiplier.budget)?;
             return Ok(Self { shift: self.shift + degree, top, ..self });
         }
         ensure!(self.fractions.is_empty() && other.fractions.is_empty(), "{of_fractions}");
-        let (left, right) = (self.into_parts(budget)?.0, other.into_parts(budget)?.0);
-        let (is_square, mut terms) = (left == right, Vec::new());
-        for (i, (low, a)) in left.iter().enumerate() {
-            for (j, (high, b)) in right.iter().enumerate().skip(if is_square { i } else { 0 }) {
-                budget.spend(1 + a.terms.len() + b.terms.len())?;
-                let times = if is_square && i != j { Fr::ONE.double() } else { Fr::ONE };
-                let at_degree = |term: Term| ((low + high) as i64, term);
-                match (a.terms.is_empty(), b.terms.is_empty()) {
-                    (true, _) => terms.extend(b.times(times * a.constant).map(at_degree)),
-                    (_, true) => terms.extend(a.times(times * b.constant).map(at_degree)),
-                    _ => terms.push(at_degree((define(a, b)?, times))),
-                }
+        let (left, right) = (self.into_parts(multiplier)?.0, other.into_parts(multiplier)?.0);
+        if let Some(pending) = Pending::of([&left, &right], multiplier) {
+            return Ok(Self { products: vec![pending], top, ..Self::default() });
+        }
+        let (mut terms, mut own) = (Vec::new(), Vec::new());
+        for (low, a) in &left {
+            for (high, b) in &right {
+                multiplier.multiply(Fr::ONE, [a, b], &mut own)?;
+                terms.extend(own.drain(..).map(|term| ((low + high) as i64, term)));
             }
         }
         terms.retain(|(_, term)| term.1 != Fr::ZERO);
@@ -141,16 +127,27 @@ impl Value {
 
     /// Its degree and its factor, if it is written as a constant times a power of `X`.
     fn as_monomial(&self) -> Option<(i64, Fr)> {
-        match (&self.terms[..], &self.fractions[..]) {
-            ([], []) => Some((0, Fr::ZERO)),
-            (&[(at, (0, factor))], []) => Some((at + self.shift, factor)),
+        match (&self.terms[..], self.len()) {
+            (_, 0) => Some((0, Fr::ZERO)),
+            (&[(at, (0, factor))], 1) => Some((at + self.shift, factor)),
             _ => None,
         }
     }
 
     /// The polynomial, and the weight of each fraction that is left.
-    pub fn into_parts(mut self, budget: &mut Budget) -> Result<(Coefficients, Vec<(u32, Fr)>)> {
-        budget.spend(self.len())?;
+    pub fn into_parts(
+        mut self,
+        multiplier: &mut Multiplier,
+    ) -> Result<(Coefficients, Vec<(u32, Fr)>)> {
+        multiplier.budget.spend(self.len())?;
+        self.products.sort_by_key(Pending::shape);
+        for alike in self.products.chunk_by(|a, b| a.shape() == b.shape()) {
+            let products = Vec::from_iter(alike.iter().map(|it| it.product.clone()));
+            let degrees = (0..).map(|at| alike[0].low + at * alike[0].step);
+            for (terms, degree) in multiplier.sum(&products)?.into_iter().zip(degrees) {
+                self.terms.extend(terms.into_iter().map(|term| (degree, term)));
+            }
+        }
         self.terms.sort_by_key(|term| term.0);
         let coefficients = self.terms.chunk_by(|a, b| a.0 == b.0).map(|own| {
             ((own[0].0 + self.shift) as u64, Combination::of(own.iter().map(|it| it.1).collect()))
@@ -163,15 +160,40 @@ impl Value {
     }
 
     /// As a denominator. Its leading coefficient is a constant, or some witness could make it zero.
-    pub fn into_pole(self, budget: &mut Budget) -> Result<Pole> {
-        let (mut coefficients, fractions) = self.into_parts(budget)?;
+    pub fn into_pole(self, multiplier: &mut Multiplier) -> Result<Pole> {
+        let (mut coefficients, fractions) = self.into_parts(multiplier)?;
         match (coefficients.pop(), &coefficients[..], &fractions[..]) {
             (Some((power @ 1.., leading)), [] | [(0, _)], []) if leading.terms.is_empty() => {
-                let scale = inverse(leading.constant);
+                let scale = multiplier.inverse(leading.constant);
                 let at = coefficients.iter().flat_map(|(_, sum)| sum.times(-scale));
                 Ok(Pole { power, at: Combination::of(at.collect()), scale })
             }
             _ => Err(malformed!("it divides by more than a power of the challenge less a value")),
         }
+    }
+}
+
+impl Pending {
+    /// `None` unless both have a wire in each of their coefficients, and those are evenly spaced.
+    fn of(mut factors: [&Coefficients; 2], multiplier: &mut Multiplier) -> Option<Self> {
+        factors.sort_by_key(|it| it.len());
+        let step = factors[0].get(1)?.0 - factors[0][0].0;
+        let are_limbs = |all: &&Coefficients| {
+            all.iter().all(|(_, sum)| !sum.terms.is_empty())
+                && all.windows(2).all(|pair| pair[1].0 - pair[0].0 == step)
+        };
+        factors.iter().all(are_limbs).then_some(())?;
+        // A multiple of a polynomial then has the same sums as the polynomial.
+        let scales = factors.map(|all| all[0].1.terms[0].1);
+        let scaled = |side: usize| -> Factor {
+            let by = multiplier.inverse(scales[side]);
+            factors[side].iter().map(|(_, sum)| Combination::of(sum.times(by).collect())).collect()
+        };
+        let product = Product { weight: scales[0] * scales[1], factors: [0, 1].map(scaled) };
+        Some(Self { low: (factors[0][0].0 + factors[1][0].0) as i64, step: step as i64, product })
+    }
+
+    fn shape(&self) -> (i64, i64, [usize; 2]) {
+        (self.low, self.step, self.product.lengths())
     }
 }

@@ -7,9 +7,9 @@ use rand_chacha::ChaCha8Rng;
 use shardproof_circuit::Combination;
 
 use super::draft::{Draft, number};
-use super::drawn::{self, GADGETS};
+use super::drawn::{self, GADGETS, Gadget};
 use crate::check::check;
-use crate::reduced::{Reduced, Role};
+use crate::reduced::{Cell, Read, Reduced, Role};
 
 fn wire(wire: u32) -> Combination {
     Combination::of(vec![(wire, Fr::ONE)])
@@ -17,7 +17,11 @@ fn wire(wire: u32) -> Combination {
 
 #[test]
 fn the_check_notices_any_part_that_is_left_out_or_changed() {
-    let draft = drawn::system(&mut ChaCha8Rng::seed_from_u64(1), &GADGETS, None, Fr::from(1000));
+    GADGETS.chunks(4).for_each(notices_each_fault);
+}
+
+fn notices_each_fault(gadgets: &[Gadget]) {
+    let draft = drawn::system(&mut ChaCha8Rng::seed_from_u64(1), gadgets, None, Fr::from(1000));
     let system = draft.system();
     let fresh = || system.import().unwrap().0;
     let fault = |change: &dyn Fn(&mut Reduced)| {
@@ -45,20 +49,33 @@ fn the_check_notices_any_part_that_is_left_out_or_changed() {
     for (at, lookup) in whole.lookups.iter().enumerate() {
         fault(&|it| _ = it.lookups.remove(at));
         fault(&|it| it.lookups[at].power += 1);
-        for read in 0..lookup.table.reads.len() {
-            fault(&|it| _ = it.lookups[at].table.reads.remove(read));
-            fault(&|it| it.lookups[at].table.reads[read] = 1);
+        for (read, own) in lookup.reads.iter().enumerate() {
+            fault(&|it| _ = it.lookups[at].reads.remove(read));
+            for (half, cell) in own.cells.iter().enumerate() {
+                let Some(Cell { table, place }) = *cell else { continue };
+                fault(&|it| it.lookups[at].reads[read].cells[half] = None);
+                fault(&|it| it.tables[table as usize].reads[place as usize] = 1);
+                let wider = |it: &mut Reduced| it.tables[table as usize].entries.push(Fr::from(99));
+                assert_eq!(fault(&wider), "a read may be no entry");
+                assert_eq!(
+                    fault(&|it| it.tables[table as usize].reads.clear()),
+                    "a read is in no row"
+                );
+            }
         }
-        fault(&|it| it.lookups[at].table.entries[0] = Fr::from(99));
+        fault(&|it| it.lookups[at].entries[0] = Fr::from(99));
         let wider = |it: &mut Reduced| {
-            it.lookups[at].table.entries.push(Fr::from(99));
+            it.lookups[at].entries.push(Fr::from(99));
             it.lookups[at].counts.push((1, Fr::ZERO));
         };
         assert_eq!(fault(&wider), "a count is not free");
         let count = wire(lookup.counts[0].0);
         assert_eq!(fault(&|it| _ = it.product(0, &count, &count)), "a count is not free");
-        let stray = |it: &mut Reduced| it.lookups[at].constant_reads.push(Fr::from(99));
-        assert_eq!(fault(&stray), "a constant is no entry");
+        let stray = |it: &mut Reduced| {
+            let sum = it.store(&Combination::of(vec![(0, Fr::from(99))])).unwrap();
+            it.lookups[at].reads.push(Read { sum, cells: [None; 2] });
+        };
+        assert_eq!(fault(&stray), "a read may be no entry");
     }
     let challenge = wire(system.challenge().unwrap());
     assert_eq!(

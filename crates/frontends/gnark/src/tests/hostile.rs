@@ -10,7 +10,7 @@ use rand_chacha::ChaCha8Rng;
 use shardproof_circuit::{Circuit, Combination, Constraints, Row};
 use shardproof_relation::Entry;
 
-use super::draft::{Draft, minus, number, plus};
+use super::draft::{Draft, minus, number, plus, scaled};
 use super::drawn::element;
 use super::forger::{Side, total};
 use crate::Import;
@@ -18,13 +18,14 @@ use crate::Import;
 /// The public wires come first, then other data, then those that may be counts.
 const PUBLIC: usize = 4;
 const DATA: usize = 7;
+/// The challenge's wire. The second leaves room for the counts of a table that can be split.
 const X: usize = 14;
-/// More than the wires that could be fitted to them.
-const CHALLENGES: usize = X;
+const LATE_X: usize = 28;
 
 struct Drawing {
     rng: ChaCha8Rng,
     constraints: Vec<[Side; 3]>,
+    x: usize,
     wires: usize,
     counts: usize,
     free: Vec<usize>,
@@ -105,7 +106,7 @@ impl Drawing {
         let mut sides = [Side::new(), Side::new()];
         for (side, is_table) in sides.iter_mut().zip([true, false]) {
             for _ in 0..self.rng.random_range(1..3) {
-                self.counts += usize::from(is_table && self.counts + 1 < X);
+                self.counts += usize::from(is_table && self.counts + 1 < self.x);
                 let (above, at) = match is_table {
                     true => (wire(self.counts), number(small(&mut self.rng))),
                     false => (number(1), self.sum()),
@@ -120,6 +121,35 @@ impl Drawing {
             }
         }
         let [entries, reads] = sides;
+        self.constraints.push([number(1), entries, reads]);
+    }
+
+    /// A table whose entries are sums of two halves, or nearly, and reads of multiples of a few wires.
+    fn shortcut(&mut self) {
+        let halves = [(); 2].map(|()| [(); 2].map(|()| small(&mut self.rng)));
+        let length = *[2, 3, 16].choose(&mut self.rng).unwrap();
+        let mut entries =
+            Vec::from_iter((0..length).map(|at| halves[0][at % 2] + halves[1][at / 8]));
+        if self.rng.random_ratio(1, 4) {
+            entries[self.rng.random_range(0..length)] = small(&mut self.rng);
+        }
+        let (factor, constant) = (self.factor(), small(&mut self.rng));
+        let mut reads = Vec::new();
+        for _ in 0..self.rng.random_range(1..4) {
+            let own = self.sum();
+            reads.push(plus(&scaled(&own, factor), &number(constant)));
+            reads.extend(self.rng.random_ratio(5, 6).then_some(own));
+        }
+        let (x, first) = (self.power(), self.counts + 1);
+        self.counts += length;
+        let mut fraction =
+            |above, at: Side| self.define([None, Some(&minus(&x, &at)), Some(&above)]);
+        let entries = entries
+            .into_iter()
+            .zip(first..)
+            .flat_map(|(it, count)| fraction(wire(count), number(it)));
+        let entries = entries.collect();
+        let reads = reads.into_iter().flat_map(|read| fraction(number(1), read)).collect();
         self.constraints.push([number(1), entries, reads]);
     }
 
@@ -138,20 +168,27 @@ impl Drawing {
     }
 }
 
-fn drawn(seed: u64) -> (ChaCha8Rng, Draft) {
+fn drawn(seed: u64, x: usize) -> (ChaCha8Rng, Draft) {
     let mut it = Drawing {
         rng: ChaCha8Rng::seed_from_u64(seed),
         constraints: vec![[number(1), number(1), number(1)]],
-        wires: X + 1,
+        x,
+        wires: x + 1,
         counts: DATA,
         free: Vec::from_iter(0..=DATA),
-        powers: vec![wire(X)],
-        bound: vec![wire(X)],
+        powers: vec![wire(x)],
+        bound: vec![wire(x)],
     };
-    (0..it.rng.random_range(1..5)).for_each(|_| it.gadget());
+    let gadgets = if x == LATE_X {
+        it.shortcut();
+        0..2
+    } else {
+        1..5
+    };
+    (0..it.rng.random_range(gadgets)).for_each(|_| it.gadget());
     (0..it.rng.random_range(0..3)).for_each(|_| it.damage());
     let mut draft = Draft::new(&[Fr::ZERO; PUBLIC]);
-    draft.values.resize(X, Fr::ZERO);
+    draft.values.resize(x, Fr::ZERO);
     draft.commit(Fr::ZERO);
     draft.values.resize(it.wires, Fr::ZERO);
     draft.constraints = it.constraints;
@@ -270,14 +307,15 @@ fn completed(import: &Import, cells: &[Option<Fr>], rng: &mut ChaCha8Rng) -> Vec
 
 /// Whether gnark's prover could keep the wires that the rows have, commit to all that are older than
 /// the challenge, and then meet any challenge.
-fn is_true(draft: &Draft, cells: &[Option<Fr>], rng: &mut ChaCha8Rng) -> bool {
-    let (mut known, mut constraints) = (cells[..X].to_vec(), Vec::new());
-    for _ in 0..CHALLENGES {
-        let gap = known.len() - X;
+fn is_true(draft: &Draft, x: usize, cells: &[Option<Fr>], rng: &mut ChaCha8Rng) -> bool {
+    let (mut known, mut constraints) = (cells[..x].to_vec(), Vec::new());
+    // More challenges than the wires that could be fitted to them.
+    for _ in 0..x {
+        let gap = known.len() - x;
         known.push(Some(element(rng)));
-        known.extend(&cells[X + 1..draft.values.len()]);
+        known.extend(&cells[x + 1..draft.values.len()]);
         let moved = |side: &Side| {
-            side.iter().map(|&(at, k)| (if at < X { at } else { at + gap }, k)).collect()
+            side.iter().map(|&(at, k)| (if at < x { at } else { at + gap }, k)).collect()
         };
         constraints.extend(draft.constraints.iter().map(|sides| sides.each_ref().map(moved)));
     }
@@ -285,11 +323,11 @@ fn is_true(draft: &Draft, cells: &[Option<Fr>], rng: &mut ChaCha8Rng) -> bool {
     constraints.iter().all(|[a, b, c]| total(a, &values) * total(b, &values) == total(c, &values))
 }
 
-#[test]
-fn whatever_fills_the_cells_holds_at_every_challenge() {
-    let (mut refused, mut forged) = (0, 0);
-    for seed in 0..1000 {
-        let (mut rng, draft) = drawn(seed);
+/// How many systems were refused, and the lengths of the tables of each forgery's system.
+fn forge_all(seeds: u64, x: usize) -> (usize, Vec<Vec<usize>>) {
+    let (mut refused, mut forged) = (0, Vec::new());
+    for seed in 0..seeds {
+        let (mut rng, draft) = drawn(seed, x);
         let system = draft.system();
         let Ok(import) = system.import() else {
             refused += 1;
@@ -299,10 +337,25 @@ fn whatever_fills_the_cells_holds_at_every_challenge() {
         let all = Vec::from_iter((0..12).filter_map(|_| forge(&circuit, &mut rng)).take(4));
         for cells in all {
             // The solver may guess wrong, but what it finds is checked.
-            let solves = |_| is_true(&draft, &completed(&import, &cells, &mut rng), &mut rng);
+            let solves = |_| is_true(&draft, x, &completed(&import, &cells, &mut rng), &mut rng);
             assert!((0..200).any(solves), "{seed}");
-            forged += u32::from(circuit.relation().table().is_some());
+            let tables = import.0.tables.iter().map(|it| it.entries.len());
+            forged.extend(circuit.relation().table().map(|_| tables.collect()));
         }
     }
-    assert!(refused > 200 && forged > 200, "{refused} and {forged}");
+    (refused, forged)
+}
+
+#[test]
+fn whatever_fills_the_cells_holds_at_every_challenge() {
+    let (refused, forged) = forge_all(1000, X);
+    assert!(refused > 200 && forged.len() > 200, "{refused} and {}", forged.len());
+}
+
+#[test]
+fn so_does_whatever_fills_the_cells_of_split_and_narrowed_tables() {
+    let forged = forge_all(1000, LATE_X).1;
+    let split = forged.iter().filter(|it| it.starts_with(&[4, 4])).count();
+    let narrowed = forged.iter().filter(|it| matches!(it[..], [3, 1 | 2] | [2, 1])).count();
+    assert!(split > 50 && narrowed > 10, "{split} and {narrowed}");
 }

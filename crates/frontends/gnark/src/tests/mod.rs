@@ -6,6 +6,7 @@ mod faults;
 mod forger;
 mod hostile;
 mod refusals;
+mod shortcuts;
 mod stored;
 
 /// The forger knows only Noir's lookups. It is given none, and the rows then judge what it finds.
@@ -66,7 +67,7 @@ fn honest(seed: u64) -> (ChaCha8Rng, Draft) {
 
 #[test]
 fn an_honest_witness_is_accepted_whatever_its_challenge() {
-    for seed in 0..100 {
+    for seed in 0..200 {
         let (mut rng, draft) = honest(seed);
         let system = draft.system();
         let import = system.import().unwrap();
@@ -82,7 +83,7 @@ fn an_honest_witness_is_accepted_whatever_its_challenge() {
 
 #[test]
 fn a_witness_that_holds_at_only_one_challenge_is_rejected() {
-    for seed in 0..300 {
+    for seed in 0..600 {
         let (mut rng, gadgets) = gadgets(seed);
         let (x, planted) = (element(&mut rng), rng.random_range(0..gadgets.len()));
         let draft = drawn::system(&mut rng, &gadgets, Some(planted), x);
@@ -93,8 +94,10 @@ fn a_witness_that_holds_at_only_one_challenge_is_rejected() {
         let import = system.import().unwrap();
         let reason = import.witness(&solved(&draft.values)).unwrap().err().unwrap().0;
         let expected = match gadgets[planted] {
-            Gadget::Range | Gadget::Table => "is not among the",
-            Gadget::Limbs | Gadget::Batch => "does not hold for every challenge",
+            Gadget::Range | Gadget::Table | Gadget::Short | Gadget::Pairs => "is not among the",
+            Gadget::Limbs | Gadget::Batch | Gadget::Sum | Gadget::Long => {
+                "does not hold for every challenge"
+            }
         };
         assert!(reason.contains(expected), "{seed}: {reason}");
         // A forger skips that check, and is bound only by the rows.
@@ -105,7 +108,7 @@ fn a_witness_that_holds_at_only_one_challenge_is_rejected() {
 #[test]
 fn whatever_the_forger_gets_past_the_rows_holds_at_a_fresh_challenge() {
     let (mut forged, mut stopped) = (0, 0);
-    for seed in 0..60 {
+    for seed in 0..120 {
         let (mut rng, draft) = honest(seed);
         let system = draft.system();
         let import = system.import().unwrap();
@@ -120,7 +123,10 @@ fn whatever_the_forger_gets_past_the_rows_holds_at_a_fresh_challenge() {
             let departs = &mut |rng: &mut ChaCha8Rng| rng.random_ratio(1, 25);
             let Some(values) = constraints.forge(&honest, 1, &mut rng, departs) else { continue };
             let holds = draft.hold(&draft.at(&values, element(&mut rng)));
-            assert_eq!(accepts(&circuit, &values), holds, "{seed}");
+            assert!(holds || !accepts(&circuit, &values), "{seed}");
+            // The forger may have split a true read badly.
+            let mended = extended(&import, &values[..draft.values.len()]);
+            assert_eq!(accepts(&circuit, &mended), holds, "{seed}");
             let is_new = draft.at(&values, Fr::from(1000)) != draft.at(&honest, Fr::from(1000));
             (forged, stopped) = (forged + u32::from(holds && is_new), stopped + u32::from(!holds));
         }
@@ -131,7 +137,7 @@ fn whatever_the_forger_gets_past_the_rows_holds_at_a_fresh_challenge() {
 #[test]
 fn workers_derive_and_prove_rows_with_powers_and_tables() {
     let folder = tempfile::tempdir().unwrap();
-    PstSetup::insecure(folder.path().join("setup"), 10, 1, |_| ()).unwrap();
+    PstSetup::insecure(folder.path().join("setup"), 12, 1, |_| ()).unwrap();
     let setup = Setup::open(folder.path().join("setup")).unwrap();
     for seed in 0..12 {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);

@@ -48,7 +48,7 @@ fn a_signature_fits_in_140_000_rows_that_never_change() {
     // A verifying key follows from the rows.
     assert_eq!(
         circuit.digest().to_string(),
-        "753944b9a090bd8ba4de2354a1288573d402028e49d1c536dc10070cc964ae46"
+        "c35f10e7057afd88ff3ae871687007da6494858fac6d33d4cad674c941f82fee"
     );
 }
 
@@ -69,7 +69,7 @@ fn emulated_fields_are_read_from_each_kind_of_file() {
         assert!(!accepts(&circuit, &extended(&import, &values)));
         digests.push(circuit.digest().to_string()[..16].to_owned());
     }
-    assert_eq!(digests, ["b4a3646ed8c57c6e", "fcea5ab6101f9061", "0d11cc153e2a7dd7"]);
+    assert_eq!(digests, ["7b73b3b05ea08516", "000d35b7320b0298", "9f67086b2406fe44"]);
 }
 
 #[test]
@@ -105,9 +105,12 @@ fn a_damaged_file_is_read_or_refused_without_a_panic() {
     assert!(read > 100 && refused > 100, "{read} and {refused}");
 }
 
+/// The files of gnark above have no table that is split, and no long product.
 #[test]
-fn the_fuzzers_seed_has_every_gadget() {
+fn the_fuzzers_seed_has_every_gadget_and_rows_that_never_change() {
     let gadgets = &drawn::GADGETS;
     let draft = drawn::system(&mut ChaCha8Rng::seed_from_u64(1), gadgets, None, Fr::from(1000));
     assert!(draft.parts().file() == include_bytes!("../../../../../tests/gnark/drawn.ccs"));
+    let digest = circuit(&draft.system().import().unwrap()).digest();
+    assert_eq!(digest.to_string()[..16], *"03f2bdf9dc7ebcd5");
 }
