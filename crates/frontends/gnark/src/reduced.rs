@@ -270,6 +270,10 @@ impl Constraints for Reduced<'_> {
         self.system.public()
     }
 
+    fn repeats_sums(&self) -> bool {
+        true
+    }
+
     fn locate(&self) -> Result<Vec<Located>> {
         let first = self.system.constraints().len();
         let added = (0..self.added.len()).map(|offset| Located {

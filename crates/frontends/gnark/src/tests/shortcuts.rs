@@ -2,12 +2,13 @@
 
 use ark_bn254::Fr;
 use ark_ff::{AdditiveGroup, Field};
-use rand::SeedableRng;
+use rand::seq::{IndexedMutRandom, IndexedRandom};
+use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use shardproof_circuit::Constraints;
+use shardproof_circuit::{Constraints, R1csChoice, R1csLayout};
 
-use super::draft::{Draft, number, plus, scaled};
-use super::drawn::{self, Gadget};
+use super::draft::{Draft, minus, number, plus, scaled};
+use super::drawn::{self, Gadget, element};
 use super::forger::Side;
 use super::{accepts, circuit, extended};
 use crate::check::check;
@@ -89,6 +90,73 @@ fn a_wire_that_only_its_multiple_reads_need_not_be_an_entry() {
     let (import, mut values) = (system.import().unwrap(), draft.values.clone());
     values[1] = Fr::ONE / Fr::from(4);
     assert!(accepts(&circuit(&import), &extended(&import, &values)));
+}
+
+/// `x ← b·(y − x) + x`, as in a scalar multiplication. Each `x` has a term more than the last.
+fn selections(steps: usize) -> Draft {
+    let mut draft = Draft::new(&vec![Fr::ONE; steps + 1]);
+    let mut x = vec![(1, Fr::ONE)];
+    for step in 0..steps {
+        let other = plus(&draft.mul(&x, &x), &number(step as u64));
+        let change = draft.mul(&vec![(step + 2, Fr::ONE)], &minus(&other, &x));
+        x = plus(&x, &change);
+    }
+    let last = draft.of(&x);
+    draft.equal(&x, &number(last));
+    draft
+}
+
+#[test]
+fn a_growing_sum_takes_rows_only_for_its_new_terms() {
+    let draft = selections(200);
+    let system = draft.system();
+    let circuit = system.import().unwrap().circuit(R1csChoice::Given(R1csLayout::Quintic).into());
+    let circuit = circuit.unwrap();
+    assert!(circuit.gates() < 4 * 200, "{}", circuit.gates());
+    assert!(accepts(&circuit, &draft.values));
+    let mut wrong = draft.values.clone();
+    wrong[100] = Fr::ZERO;
+    assert!(!accepts(&circuit, &wrong));
+}
+
+/// With a table the circuit keeps no constraints beside its rows, so only the rows reject.
+#[test]
+fn drawn_sums_that_nearly_repeat_bind_their_result() {
+    for seed in 0..100 {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let mut draft = Draft::new(&[Fr::ZERO, Fr::ONE, element(&mut rng)]);
+        let mut sums = [2, 3].map(|wire| vec![(wire, Fr::ONE)]);
+        for _ in 0..80 {
+            let [a, b] = [(); 2].map(|()| sums.choose(&mut rng).unwrap().clone());
+            let a = plus(&scaled(&a, element(&mut rng)), &number(rng.random_range(0..2)));
+            let new = match rng.random_range(0..4) {
+                0 => draft.mul(&a, &b),
+                1 => draft.mul(&minus(&a, &b), &vec![(3, Fr::ONE)]),
+                2 => draft.mul(&a, &number(1)),
+                _ => {
+                    let square = draft.mul(&a, &a);
+                    let fourth = draft.mul(&square, &square);
+                    draft.mul(&fourth, &a)
+                }
+            };
+            sums.choose_mut(&mut rng).unwrap().extend(new);
+        }
+        draft.values[1] = draft.of(&sums.concat());
+        draft.equal(&sums.concat(), &vec![(1, Fr::ONE)]);
+        let reads = [vec![(2, Fr::ONE)]];
+        let table = [(Fr::ONE, draft.count(Fr::ONE, &reads))];
+        let x = draft.commit(Fr::from(1000));
+        draft.look_up(&x, &table, &reads);
+
+        let system = draft.system();
+        let circuit = circuit(&system.import().unwrap());
+        assert!(accepts(&circuit, &draft.values), "{seed}");
+        for wire in [1, 3] {
+            let mut wrong = draft.values.clone();
+            wrong[wire] += Fr::ONE;
+            assert!(!accepts(&circuit, &wrong), "{seed}");
+        }
+    }
 }
 
 /// The drawn gadgets would otherwise say nothing of the rules that they are there for.

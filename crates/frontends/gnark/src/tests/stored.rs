@@ -48,7 +48,7 @@ fn a_signature_fits_in_140_000_rows_that_never_change() {
     // A verifying key follows from the rows.
     assert_eq!(
         circuit.digest().to_string(),
-        "c35f10e7057afd88ff3ae871687007da6494858fac6d33d4cad674c941f82fee"
+        "b9c4c43db68a34c271884b490eeb3e1addbf3e720eaea4162ab7477ef1b14771"
     );
 }
 
@@ -69,7 +69,7 @@ fn emulated_fields_are_read_from_each_kind_of_file() {
         assert!(!accepts(&circuit, &extended(&import, &values)));
         digests.push(circuit.digest().to_string()[..16].to_owned());
     }
-    assert_eq!(digests, ["7b73b3b05ea08516", "000d35b7320b0298", "9f67086b2406fe44"]);
+    assert_eq!(digests, ["9aa4805f4d9f38fb", "f2861454920064c9", "63527019c3faf512"]);
 }
 
 #[test]

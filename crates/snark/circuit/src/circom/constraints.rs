@@ -66,6 +66,12 @@ pub trait Constraints: Sync {
     /// How many wires are public.
     fn public(&self) -> u32;
 
+    /// Whether the quintic layout looks for long sums that nearly repeat earlier ones. It does not in
+    /// .r1cs files, whose rows were frozen before it could. See `journal/gnark-rows.md`.
+    fn repeats_sums(&self) -> bool {
+        false
+    }
+
     /// Every constraint, in the order of their numbers.
     fn locate(&self) -> Result<Vec<Located>>;
 

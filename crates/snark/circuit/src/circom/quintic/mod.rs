@@ -12,6 +12,7 @@
 //! **The output is frozen.** A verifying key follows from it, so a better heuristic is a new layout.
 
 mod chains;
+mod differences;
 mod factors;
 mod polynomial;
 mod seating;
@@ -121,8 +122,9 @@ fn for_each_part(
     let (mut output, mut ready, mut done) = (Output { sink, variables: r1cs.wires() }, vec![], 0);
     for wave in windows.all.chunks(rayon::current_num_threads()).chain([&[][..]]) {
         progress(R1csLayout::Quintic, done as u64, order.len() as u64);
-        let convert =
-            |constraints: &&[Located]| Converted::of(windows.read(constraints)?, relation);
+        let convert = |constraints: &&[Located]| {
+            Converted::of(windows.read(constraints)?, relation, r1cs.repeats_sums())
+        };
         let (written, next) = rayon::join(
             || ready.into_iter().try_for_each(|window| output.write(window?)),
             || wave.par_iter().with_max_len(1).map(convert).collect::<Vec<Result<_>>>(),
@@ -142,13 +144,16 @@ struct Converted {
 }
 
 impl Converted {
-    fn of(window: Window, relation: &Relation) -> Result<Self> {
+    fn of(window: Window, relation: &Relation, repeats_sums: bool) -> Result<Self> {
         let Window { constraints, wires, is_private, kept } = window;
         let mut system = system::System::new(&is_private);
         factors::read(&mut system, constraints);
         substitution::fold_constants(&mut system);
         substitution::find_fifth_powers(&mut system);
         spans::shorten(&mut system);
+        if repeats_sums {
+            differences::take(&mut system);
+        }
         words::share(&mut system);
         substitution::inline(&mut system);
         let rows = chains::rows(&mut system);
