@@ -76,4 +76,5 @@ Lowering one takes a version of the weights in each run's record.
 | Huge pages for the heap, by `GLIBC_TUNABLES=glibc.malloc.hugetlb=1` | 0.97 with AVX2 and 0.95 with IFMA, in one run of `payments`. That is near the noise, and a worker's memory was not measured. |
 | MULX beside the vector units | By a count, the product leaves an older core less than one of its six instructions a cycle. |
 | Keeping each column's sums of points | They are 6% of `payments`, and would double the memory of a basis. |
-| Stored multiples for the combiner's five MSMs | Those always have the same points, and take 0.12 to 0.35 core-seconds a job with AVX2. By a count a table takes off 22%, for up to 64 MB a setup and about a second that a new leader would pay first. They gained only what every MSM did. |
+| Stored multiples for the combiner's five MSMs | Those always have the same points, and take 0.12 to 0.35 core-seconds a job with AVX2. By a count a table takes off 22%, for up to 64 MB a setup and about a second that a new leader would pay first. So they gained only what every MSM did. |
+| Fewer threads for those MSMs | One of 2^14 to 2^16 terms takes 7 to 22% more CPU on eight threads than on one, and 37 to 84% more on 32. The count of additions does not explain it at eight. One thread would lengthen every job. |
