@@ -12,13 +12,12 @@ mod tests;
 mod vitals;
 
 use std::convert::Infallible;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use futures::future::{Either, select};
 use futures::{Stream, StreamExt};
 use serde::{Deserialize, Serialize};
-use shardproof_store::{HEIR, Metadata, Term};
+use shardproof_store::{Metadata, Term};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
@@ -43,7 +42,7 @@ const AFTER_STEERING: Duration = Duration::from_secs(15);
 #[derive(Serialize, Deserialize)]
 struct Plea {
     number: Number,
-    /// The last count at which the leader was well.
+    /// How often the leader has been well, which tells one spell of trouble from the next.
     since: u64,
     plight: Plight,
 }
@@ -93,8 +92,7 @@ pub(crate) async fn take_part(node: &Node, advertise: &str) -> Infallible {
                 if plight.is_unreached {
                     vitals.unreached.note();
                 }
-                drop(term.post(HEIR, heir.into()).await);
-                vitals.relieved.notify_waiters();
+                vitals.heir.send_replace(Some((term.epoch(), heir)));
             }
             std::future::pending().await
         };
@@ -121,33 +119,42 @@ async fn plead(
     metadata: &dyn Metadata,
     plights: impl Stream<Item = Plight>,
 ) -> Option<(Plight, String)> {
-    let (mut plights, mut count, mut since) = (std::pin::pin!(plights), 0u64, 0);
-    let mut plight = plights.next().await?;
-    loop {
-        count += 1;
-        since = if plight.is_serious() { since } else { count };
-        let offer = async {
-            plight.is_serious().then_some(())?;
-            let plea =
-                term.post(PLEA, encode(&Plea { number: (term.epoch(), count), since, plight }));
-            decode::<Offer>(&tokio::join!(plea, metadata.notice(OFFER)).1.ok()?).ok()
-        };
-        // A leader whose stores are far must not measure and post in turn.
-        let mut next = plights.next();
-        let (offer, measured) = match select(std::pin::pin!(offer), &mut next).await {
-            Either::Left((offer, _)) => (offer, None),
-            Either::Right((measured, offer)) => (offer.await, Some(measured)),
-        };
-        if let Some(Offer { to: (epoch, to), advertise }) = offer
-            && epoch == term.epoch()
-            && count.abs_diff(to) <= OFFER_LIFE
-        {
-            return Some((plight, advertise));
+    // A leader whose stores are far must not measure, post and read in turn.
+    let (trouble, count) = (watch::Sender::new(None), AtomicU64::new(0));
+    let mut since = 0;
+    let measure = plights.for_each(|plight| {
+        since += u64::from(!plight.is_serious());
+        trouble.send_replace(plight.is_serious().then_some((since, plight)));
+        std::future::ready(())
+    });
+    let mut news = trouble.subscribe();
+    let post = async {
+        while news.changed().await.is_ok() {
+            let (latest, number) = (*news.borrow(), (term.epoch(), count.fetch_add(1, Relaxed)));
+            if let Some((since, plight)) = latest {
+                drop(term.post(PLEA, encode(&Plea { number, since, plight })).await);
+            }
         }
-        plight = match measured {
-            Some(measured) => measured?,
-            None => next.await?,
-        };
+    };
+    let offer = async {
+        loop {
+            drop(trouble.subscribe().wait_for(Option::is_some).await);
+            let offer = metadata.notice(OFFER).await.ok().and_then(|it| decode(&it).ok());
+            if let Some(Offer { to: (epoch, to), advertise }) = offer
+                && epoch == term.epoch()
+                && count.load(Relaxed).abs_diff(to) <= OFFER_LIFE
+                && let Some((_, plight)) = *trouble.borrow()
+            {
+                return (plight, advertise);
+            }
+            sleep(PERIOD / 2).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        () = measure => None,
+        () = post => None,
+        offer = offer => Some(offer),
     }
 }
 

@@ -10,9 +10,9 @@ use super::rule::Condition;
 use super::rule::tests::{SOUND, leader, machine, on, standby};
 use super::*;
 
-/// A metadata store with nothing but notices, and its term.
+/// A metadata store with nothing but notices, and its term. Each write takes so long.
 #[derive(Default)]
-struct Notices(Mutex<BTreeMap<String, Vec<u8>>>);
+struct Notices(Mutex<BTreeMap<String, Vec<u8>>>, Duration);
 
 #[async_trait]
 impl Metadata for Notices {
@@ -42,6 +42,7 @@ impl Term for Notices {
         unreachable!()
     }
     async fn post(&self, name: &str, notice: Vec<u8>) -> Result<(), Error> {
+        sleep(self.1).await;
         self.0.lock().unwrap().insert(name.into(), notice);
         Ok(())
     }
@@ -76,7 +77,7 @@ async fn handover(plight: impl Fn(u64) -> Plight, own: impl Fn(u64) -> Condition
 async fn lateness_is_borne_for_seconds_and_other_trouble_for_longer() {
     let from_the_fifth_second =
         |trouble| move |at| if at < 10 { leader(SOUND, 0) } else { leader(trouble, 6) };
-    assert_eq!(handover(from_the_fifth_second(STARVED), |_| SOUND).await, Some(7));
+    assert_eq!(handover(from_the_fifth_second(STARVED), |_| SOUND).await, Some(6));
     let deserted = Condition { workers: 0, ..SOUND };
     assert_eq!(handover(from_the_fifth_second(deserted), |_| SOUND).await, Some(13));
 }
@@ -87,4 +88,17 @@ async fn trouble_that_comes_and_goes_moves_nobody() {
     assert_eq!(handover(at_times, |_| SOUND).await, None);
     let no_better = |at| if at % 3 == 0 { on(machine(8.0, 0.0, 0.5)) } else { SOUND };
     assert_eq!(handover(|_| leader(STARVED, 6), no_better).await, None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_reads_an_offer_while_its_plea_is_still_on_its_way() {
+    let (store, began) = (Notices::default(), Instant::now());
+    let far = Notices(Mutex::default(), 20 * PERIOD);
+    let plights = stream::iter([leader(STARVED, 6)]).chain(stream::pending());
+    let offer = async {
+        sleep(PERIOD).await;
+        store.bid(OFFER, encode(&Offer { to: (7, 0), advertise: "heir".into() })).await
+    };
+    let (relieved, _) = tokio::join!(timeout(40 * PERIOD, plead(&far, &store, plights)), offer);
+    assert!(relieved.unwrap().is_some() && began.elapsed() < 2 * PERIOD);
 }

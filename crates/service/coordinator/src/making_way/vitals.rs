@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use shardproof_store::{Blobs, Error};
-use tokio::sync::{Notify, watch};
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{PERIOD, rule::PATIENCE};
@@ -38,7 +38,8 @@ pub struct Vitals {
     pub(crate) unread_cells: AtomicU64,
     /// The leader is in trouble, so this standby must know whether it would be.
     pub hears_pleas: AtomicBool,
-    pub(super) relieved: Notify,
+    /// The latest term that a standby has offered to take over, and that standby.
+    pub(super) heir: watch::Sender<Option<(u64, String)>>,
     pub(super) made_way: Latest,
     /// When it made way because no tenant reached it.
     pub(super) unreached: Latest,
@@ -92,8 +93,14 @@ impl Vitals {
         self.blob_trouble.send_replace(None);
     }
 
-    /// Returns why the term should end. One that has no bucket may not even stand, so it asks no standby.
-    pub(crate) async fn unfit(&self, blobs: &Blobs) -> &'static str {
+    /// Returns why this term should end, and any heir. One that has no bucket may not even stand, so
+    /// it asks no standby.
+    pub(crate) async fn unfit(&self, blobs: &Blobs, epoch: u64) -> (&'static str, Option<String>) {
+        let heir = async {
+            let mut heir = self.heir.subscribe();
+            let heir = heir.wait_for(|it| it.as_ref().is_some_and(|it| it.0 == epoch)).await;
+            Some(heir.ok()?.clone()?.1)
+        };
         let loses_bucket = async {
             sleep(PERIOD).await;
             while timeout(PATIENCE, self.reach(blobs)).await.is_ok() {
@@ -102,8 +109,8 @@ impl Vitals {
         };
         tokio::select! {
             biased;
-            () = loses_bucket => "the blob store is out of reach",
-            () = self.relieved.notified() => "a standby will serve this cell better",
+            () = loses_bucket => ("the blob store is out of reach", None),
+            heir = heir => ("a standby will serve this cell better", heir),
         }
     }
 }
