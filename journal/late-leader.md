@@ -75,3 +75,5 @@ One profile of 85404b6c on the taped load, with 1,000 workers and 4 jobs a secon
 | Opening a barrier | 4% |
 
 So these changes can save a quarter at most while nobody is late, and **the aim of 17 ms a job is missed.** The rest is spread thinly, over cache misses and freeing what other threads allocated. Signing notes of pay, on other threads, took half as much as the whole core thread.
+
+A later profile, of one cell with 1,000 workers and about 3 jobs a second, had 31 ms of CPU a job in that thread. Planning was 27% of it, reports 19%, tasks' results 12% and building orders 9%. No function had over 8% by itself, so we changed none. The aim would take fewer requests, or a thread for each run's replies.

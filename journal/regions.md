@@ -23,6 +23,17 @@ Tiny batches at 10 a second, with the sites as network namespaces. Each column i
 | The slowest batch | 47 s | 24 s | 11.8 s |
 
 The mean was slow to rise, since a probe that takes 300 ms also delays the next. Until etcd's leadership has left, no standby is nearer.
-The aim was to make way within 6 s. What is left is four seconds of naming the heir, storing bodies and resigning over the slow links, and of opening a term with one far member.
+
+A far leader then read offers only between two pleas, and named its heir before it stored its bodies. Each of those takes it up to a second, so they now go side by side. These are three runs each at 5 batches a second, mostly in turn, at load averages of 120 to 200.
+
+| seconds after its links slowed by 250 ms | in turn | side by side |
+|---|---|---|
+| It has an offer | 7.9; 6.5; 5.5 | 5.8; 5.7; 7.3 |
+| It has resigned | 9.9; 8.6; 7.3 | 7.3; 7.1; 8.6 |
+| Another leads | 11.6; 10.8; 8.6 | 9.2; 8.9; 10.3 |
+| The slowest batch | 12.9; 12.6; 11.2 | 10.8; 10.6; 11.0 |
+
+Resigning takes 1.4 s for 1.9, and the rest is within the noise. **The aim of 6 s is missed.** etcd's leadership leaves after 3 s, the standby then needs 2.5 s to be sure, and opening a term with one far member takes 1.8.
+We did not build two quicker ways. A standby that seized the cell would lose the bodies in every handover. One that trusted two pleas would be misled by a leader's own burst of uploads.
 
 `bench --regions-ms 45` has one round trip for all pairs, since a proxy in front of a member cannot tell which other member calls. There a lone tiny batch took 1.5 s, against 0.27 s in one region. When the leader's region froze, no proof came for 6.1 s, and the slowest batch took 8.5 s.

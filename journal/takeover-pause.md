@@ -37,6 +37,8 @@ A worker that dies during the takeover is still awaited for a second, and under 
 
 Neither gain was timed. In two runs with both, the longest pauses were 2.3 and 2.7 s around SIGTERM, and 3.1 and 3.8 s around a kill. Each began over a second after the blow. Those runs had fallen behind before it, the second to a median of 15 s, so they show no gain and no loss.
 
+After SIGTERM, in two handovers with 300 workers at a load average of 200, another led 0.31 s after the resignation, and the workers had joined 0.17 to 0.24 s later. The first proof came after 1.2 and 1.7 s. So **the aim of 0.5 s is missed,** by the opening, the 0.3 s of quiet and a job's last barriers.
+
 ## What we did not keep
 
 A job whose workers are all back need not wait the 0.3 s for the rest of the fleet. But a chunk may have moved since the last barrier, to a worker that the journal does not name. Its step would be computed twice, against P45. So a planned handover still costs 0.3 s more than the workers' round trips, and misses the aim of 0.5 s.
