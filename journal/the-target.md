@@ -260,3 +260,10 @@ What to try, in this order:
 3. Trace [the collapse of one cell](where-the-time-goes.md#through-the-outages) on the taped load.
 
 The two runs took 84 core-hours.
+
+## The tenth question
+
+The ninth run's three leads have been followed, on one machine and in the model: keys come from the standbys, a full fleet is kept evenly busy, old runs store few bodies, and the gauge of withheld time is mended.
+
+**With real links, does a quarter of the fleet now keep 99% within 10 s? And what does a batch cost the stores' and the coordinators' machines, program by program?** The ninth run could not split that cost from the tunnels', and it decides whether the whole can be carried.
+One machine has neither the links nor a fleet's keys. [`bench-target`](../deploy/bench-target) now plays each machine's part, and gives a quarter of the fleet a quarter of the liars.
