@@ -272,8 +272,7 @@ impl Scheduler {
         let is_behind = self.slack.lag(self.now) > MISS;
         let most_chunks = MOST_CHUNKS.min(CHUNKS_A_WORKER * fleet_stats.pool_size(0));
         let is_full = all.jobs >= RUNS_A_TENANT && (is_behind || all.chunks >= most_chunks);
-        let is_beyond_bucket = self.easings().is_some_and(|it| all.jobs >= RUNS_A_TENANT << it);
         let has_memory = ahead.rows < threads * ROWS_A_THREAD || ahead.jobs < 2;
-        !is_full && !is_beyond_bucket && has_memory && is_within(LOW_WATER + books.tide.0)
+        !is_full && has_memory && is_within(LOW_WATER + books.tide.0)
     }
 }

@@ -1,13 +1,12 @@
 //! Whether the bucket has more to do than it can.
 //!
-//! Marks follow the barriers, and show it first. Once they are late, barriers wait. Uploads, keys and
-//! further runs would then take the bucket from the runs that are under way, and no proof would come.
-//! So uploads and runs are held back, and let go by degrees. Keys come from the coordinators' disks
-//! meanwhile.
+//! Marks follow the barriers, and show it first. Once they are late, barriers wait. Packs and keys
+//! would then take the bucket from the marks, and no proof would come. So fewer packs are written at
+//! once, and keys come from the coordinators' disks.
 
 use crate::{
     Scheduler, Time,
-    tuning::{EASING, EASINGS, LONGEST_STRAIN, RUNS_A_TENANT, SLOW_MARK, SPARING, UPLOADS_AHEAD},
+    tuning::{EASING, LONGEST_STRAIN, SLOW_MARK, SPARING},
 };
 
 #[derive(Default)]
@@ -29,28 +28,13 @@ impl Scheduler {
         };
     }
 
-    /// How many of its next batches a tenant may upload, counted from the first that has not been let
-    /// in. `None` if the bucket keeps up.
-    pub fn uploads_ahead(&self, tenant: &str) -> Option<u64> {
-        let easings = self.easings()?;
-        let is_reserved =
-            self.queue.tenants.iter().any(|it| it.claim.service.share > 0.0 && it.name == tenant);
-        let is_needed = is_reserved || self.runs.len() < RUNS_A_TENANT;
-        Some(UPLOADS_AHEAD[usize::from(is_needed)] << easings)
-    }
-
     /// Whether the bucket is strained, or was a moment ago.
     pub fn is_strained(&self) -> bool {
-        self.easings().is_some()
-    }
-
-    /// How often the limits on runs and uploads have doubled since a strain. `None` once they are gone.
-    pub(crate) fn easings(&self) -> Option<u64> {
-        Some(self.since_strain()? / EASING).filter(|&it| it < EASINGS)
+        self.since_strain().is_some_and(|it| it < EASING)
     }
 
     /// Whether workers should fetch their keys from coordinators. A download cannot be called back,
-    /// so this lasts longer than the other limits.
+    /// so this lasts longer than the strain.
     pub fn spares_bucket(&self) -> bool {
         self.since_strain().is_some_and(|it| it < SPARING)
     }

@@ -156,7 +156,7 @@ fn slow_marks_keep_keys_off_the_bucket_and_one_stall_does_not() {
         let is_strained = store.rig.scheduler.is_strained();
         store.prove(0..80);
         store.rig.wait(20 * SECOND);
-        assert_eq!(store.rig.scheduler.uploads_ahead("tenant-0"), None, "the strain lasts");
+        assert!(!store.rig.scheduler.is_strained(), "the strain lasts");
         assert!(store.most_at_once <= 24, "{} downloads at once", store.most_at_once);
         store.rig.wait(20 * SECOND);
         assert!(!store.rig.scheduler.spares_bucket());

@@ -270,20 +270,6 @@ impl Ledger {
             .retry_after((wait / 1000).clamp(200, 30_000)))
     }
 
-    /// How many of the tenant's batches before this one have not begun. It is zero
-    /// for one that is answered at once: it has a job or an upload, or the queue has no room for it.
-    pub fn unbegun_before(&self, name: &str, batch: u64) -> u64 {
-        let Some(tenant) = self.tenants.get(name) else { return 0 };
-        let has_begun = |job: &JobRecord| job.run().is_none_or(|run| self.admitted.contains(&run));
-        let must_wait = batch > tenant.next_batch
-            && !tenant.jobs.contains_key(&batch)
-            && self.check_window(name, batch).and(self.check_queue(name, batch)).is_ok()
-            && self.uploads_of(name).iter().all(|(_, upload)| upload.batch != batch);
-        let unbegun =
-            (tenant.next_batch..batch).filter(|it| !tenant.jobs.get(it).is_some_and(has_begun));
-        if must_wait { unbegun.count() as u64 } else { 0 }
-    }
-
     /// Whether one more batch would be let in, if nothing made way for it.
     pub(super) fn check_room(
         &self,

@@ -10,7 +10,6 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 
 use super::body::{Binary, JsonBody, JsonText};
 use super::generations::Named;
-use super::pacing::PacedTenant;
 use super::{Api, auth::Tenant, error::Answer, seen::Moment, uploads::Batch};
 use crate::intake::Incoming;
 
@@ -79,7 +78,7 @@ async fn get_calculator_file(
     responses((status = OK, body = JobStatus, description = "Acknowledged")))]
 async fn submit_inputs(
     State(api): State<Api>,
-    PacedTenant(tenant): PacedTenant,
+    Tenant(tenant): Tenant,
     Path(batch): Path<u64>,
     Query(Batch { circuit, deadline_s }): Query<Batch>,
     Named(generation): Named,
@@ -113,7 +112,7 @@ struct StatedInputs {
     responses((status = OK, body = JobStatus, description = "Acknowledged")))]
 async fn submit_stated_inputs(
     State(api): State<Api>,
-    PacedTenant(tenant): PacedTenant,
+    Tenant(tenant): Tenant,
     Path(batch): Path<u64>,
     Query(Batch { circuit, deadline_s }): Query<Batch>,
     Named(generation): Named,

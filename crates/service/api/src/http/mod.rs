@@ -22,7 +22,6 @@ mod listener;
 mod marks;
 mod metrics;
 mod openapi;
-mod pacing;
 mod parameters;
 mod poll;
 mod pools;

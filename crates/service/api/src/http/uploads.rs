@@ -15,7 +15,6 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 use super::auth::{Bearer, Tenant};
 use super::body::{Binary, JsonBody};
 use super::generations::Named;
-use super::pacing::PacedTenant;
 use super::{Api, error::Answer};
 use crate::intake::Incoming;
 
@@ -52,7 +51,7 @@ pub(super) struct Batch {
     responses((status = OK, body = JobStatus, description = "Acknowledged")))]
 async fn submit_witness(
     State(api): State<Api>,
-    PacedTenant(tenant): PacedTenant,
+    Tenant(tenant): Tenant,
     Path(batch): Path<u64>,
     Query(Batch { circuit, deadline_s }): Query<Batch>,
     Named(generation): Named,

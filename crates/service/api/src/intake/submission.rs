@@ -30,7 +30,6 @@ impl Intake {
         new: NewUpload,
     ) -> Result<Submission, ApiError> {
         let key = leader.circuit(tenant, new.circuit).await?;
-        leader.await_bucket(tenant, new.batch).await?;
         if let Some(unstated) = Unstated::if_unreduced(&new, &key) {
             return self.fail_unstated(&leader, tenant, key, unstated).await.map(Submission::Job);
         }

@@ -219,13 +219,6 @@ fn a_batch_is_told_to_wait_for_the_room_that_arriving_ones_will_make() {
 }
 
 #[test]
-fn a_batch_that_has_ended_is_in_the_way_of_no_later_one() {
-    let mut desk = Desk::new(Limits::default());
-    (1..5).for_each(|batch| desk.ledger.skip(TENANT, batch).unwrap());
-    assert_eq!(desk.ledger.unbegun_before(TENANT, 6), 2);
-}
-
-#[test]
 fn a_span_that_fails_lets_go_of_its_copy() {
     let (Desk { mut ledger, cut }, _) = Desk::full();
     let upload = begin_copy(&mut ledger, &cut.public, 2).unwrap();

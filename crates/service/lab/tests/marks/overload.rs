@@ -1,6 +1,5 @@
 //! More batches than the bucket can take.
 
-use std::cell::Cell;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -8,7 +7,6 @@ use shardproof_api::intake::Window;
 use shardproof_circuit::generate::Kind;
 use shardproof_coordinator::keys::UPLOADS;
 use shardproof_digest::Digest;
-use shardproof_protocol::api::ErrorCode;
 use shardproof_prover::fixture::Fixture;
 use tokio::time::{Instant, sleep};
 
@@ -31,9 +29,8 @@ fn narrow(site: &Site) {
     });
 }
 
-/// The proofs that come in [`SECONDS`], of so many batches a second, and how many calls are refused.
-async fn proofs(rate: u64) -> (u64, u64) {
-    let refused = Cell::new(0);
+/// The proofs that come in [`SECONDS`], of so many batches a second. A refusal is a panic.
+async fn proofs(rate: u64) -> u64 {
     let (site, mut proofs) = (Site::proving(Fixture::generated(Kind::Random, 32, 0, 5)).await, 0);
     let name = |job: u64| (format!("tenant-{}", job % TENANTS), job / TENANTS);
     // So each batch has a statement of its own.
@@ -53,11 +50,6 @@ async fn proofs(rate: u64) -> (u64, u64) {
         let send = async |job: u64| {
             sleep(Duration::from_millis(1000 * job / rate)).await;
             let (tenant, batch) = name(job);
-            while let Err(refusal) = leader.await_bucket(&tenant, batch).await {
-                assert_eq!(refusal.code, ErrorCode::QueueFull);
-                refused.update(|calls| calls + 1);
-                sleep(Duration::from_millis(refusal.retry_after_ms.unwrap())).await;
-            }
             site.upload(&leader, (&tenant, batch), circuit(batch), &put).await;
         };
         tokio::select! {
@@ -67,19 +59,12 @@ async fn proofs(rate: u64) -> (u64, u64) {
         proofs = leader.peek(|driver| driver.core.overview().proofs).await.unwrap();
     })
     .await;
-    (proofs, refused.get())
+    proofs
 }
 
+/// Each tenant has 60 batches, so its queue has room for them.
 #[tokio::test(start_paused = true)]
-async fn uploads_beyond_what_the_bucket_takes_do_not_starve_the_jobs_that_run() {
-    let ((proofs, _), most) = (proofs(4 * CAPACITY).await, CAPACITY * SECONDS);
+async fn uploads_beyond_what_the_bucket_takes_are_not_refused_and_starve_no_job_that_runs() {
+    let (proofs, most) = (proofs(4 * CAPACITY).await, CAPACITY * SECONDS);
     assert!(4 * proofs >= 3 * most, "{proofs} proofs of {most}");
-}
-
-/// Each tenant has 60 batches.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue")]
-async fn nor_is_a_batch_refused_that_its_tenants_queue_has_room_for() {
-    let (_, refused) = proofs(4 * CAPACITY).await;
-    assert!(refused == 0, "known issue: {refused} calls got `queue_full`");
 }
