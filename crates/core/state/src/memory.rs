@@ -17,6 +17,8 @@ pub enum Share {
     Calculators,
     /// Packs that are read back from the bucket.
     ReadPacks,
+    /// Stored packs, whose slices go to workers from memory.
+    HeldPacks,
     /// Parsed, while they are calculated.
     Inputs,
     /// Slices made here, until they are stored.
@@ -24,13 +26,13 @@ pub enum Share {
 }
 
 impl Share {
-    /// Its share of a machine. All add up to at most three quarters.
+    /// Its share of a machine. All add up to three quarters.
     pub fn bytes(self, machine_bytes: u64) -> u64 {
         use Share::*;
         match self {
             CutKeys | Transfers => machine_bytes / 8,
             SliceNames | Carried | Answers | Calculators => machine_bytes / 16,
-            ReadPacks | Inputs | Storing => machine_bytes / 32,
+            ReadPacks | HeldPacks | Inputs | Storing => machine_bytes / 32,
         }
     }
 }

@@ -163,8 +163,9 @@ mod tests {
     /// Half-sent bodies have as much as transfers.
     #[test]
     fn so_it_does_beside_the_other_pools() {
-        let others = [Share::CutKeys, Share::SliceNames, Share::Transfers, Share::Carried];
+        let others =
+            [Share::CutKeys, Share::SliceNames, Share::Transfers, Share::Carried, Share::HeldPacks];
         let all = most_held(32 << 30) + others.map(|it| it.bytes(32 << 30)).iter().sum::<u64>();
-        assert!(all <= 27 << 30, "all pools together may hold {all} bytes");
+        assert!(all <= 28 << 30, "all pools together may hold {all} bytes");
     }
 }

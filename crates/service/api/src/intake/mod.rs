@@ -39,7 +39,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use shardproof_coordinator::sources;
-use shardproof_coordinator::{Node, ledger::Ledger};
+use shardproof_coordinator::{Node, ledger::Ledger, memory::Share};
 use shardproof_protocol::Id;
 use shardproof_protocol::api::{ApiError, ErrorCode, JobStatus};
 use shardproof_slicing::{Slicer, blocking};
@@ -103,6 +103,7 @@ impl Intake {
     pub fn open(node: Node, config: IntakeConfig, spool: PathBuf) -> anyhow::Result<Self> {
         let setups = Setups::open(&config.srs, config.allow_insecure_setup)?;
         setups.check_ahead();
+        node.blobs().hold_up_to(Share::HeldPacks.bytes(config.machine_bytes));
         let spools = Spools::open(spool.clone())
             .with_context(|| format!("cannot use {}", spool.display()))?;
         Ok(Self {

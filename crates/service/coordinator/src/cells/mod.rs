@@ -220,6 +220,7 @@ impl Cells {
             }
         };
         let resources = self.node(0).resources;
+        let blobs = blobs.held_with(&resources.blobs);
         let key_blobs = blobs.through_cache_of(&resources.key_blobs);
         let (host, memory, name, service) =
             (resources.host, resources.memory, resources.name, resources.service);
