@@ -20,7 +20,7 @@ The record of a barrier has each reply's digest and signature, as it had before 
 | care | from when | the run waits |
 |---|---|---|
 | kept in memory | its start | |
-| stored | five seconds after its first barrier, its end with no proof, or a planned change of leader | no |
+| stored | its end with no proof, or a planned change of leader | no |
 | stored and awaited | any replay that may convict, blame, or a second attempt; always with `--mark-lag 0` | yes |
 
 A body that the bucket refuses is given up once its run is proved. Until then each such run kept 7 MiB in the leader, and its receipt waited. Runs that end with no proof keep theirs, and 256 of those hold their tenant back.
@@ -34,6 +34,20 @@ A lost body used to be rare, and its path was allowed to be rough. Now every cra
 - **The audit.** A request follows from all earlier answers, so one missing body left every later answer unchecked and unpaid. Each record now has the query that follows it. Our first plan put that beside the signatures, and missed short barriers after a long one, which have none.
 - **A destroyed entry.** The body was a third copy of the signatures, and two tests of the prototype freed a liar without it. Those tests have no marks. A real leader mends the entry from the latest mark, and a test on real stores now shows that conviction.
 - **Backups and new leaders** list a journal's folder once, and look for no body that is not there.
+
+## Old runs
+
+A run also stores its bodies once it is five seconds old, so that a long job cannot lose much. At first it stored them all. But when the service is late every run is old, and each then wrote nine objects and 3 MB beside its pack's 4.5.
+
+| option | result |
+|---|---|
+| One object for a run's bodies, or for many runs'. | It keeps the bytes, which are most of what they cost Garage. It also changes the format. Not built. |
+| Wait 30 s. | That only moves the point at which lateness makes work. Not built. |
+| Go by a chunk's work, and not by age. | A thousand short chunks on four workers would never be stored. Not built. |
+| **One body a second for all old runs together, the oldest first.** | Chosen. Long jobs pass few barriers a second, so they are still stored. Lateness costs a fixed amount. |
+
+At 5 full-size batches a second on a starved machine, with taped workers and one run each, a job made 20.3 PUTs and wrote 8.0 MB before, and 14.5 and 6.1 after. The medians were 15 and 31 s, since the machine's load differed. The second run had four spoiled jobs against one, and those store every body.
+Old runs now keep their bodies in memory until they end, which is 3.4 MB for each.
 
 ## What failed on the way
 

@@ -63,7 +63,7 @@ So allowances are now stretched while that budget is spent, and it has at most f
 | Garage paces workers' downloads by its round trip to its peers | Workers would then ask the leader, and fill its link instead. |
 | A shorter fixed limit for a pack's write | A distant bucket would get only two writes at a time. |
 
-Keys have since been [taken off a strained bucket](one-brake-for-keys.md), and the smaller budget and the stretch are gone.
+Keys have since been [taken off a strained bucket](one-brake-for-keys.md), and the smaller budget and the stretch are gone. So are [the limits on runs and uploads](bugs/brakes-that-weaken-promises.md#queue_full-means-too-many-unfinished-batches-or-uploads).
 
 ## Every case, on 0ea461ea
 

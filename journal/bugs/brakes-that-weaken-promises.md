@@ -38,9 +38,9 @@ We looked again for a way to do with no brake, and built none of these.
 
 `no_batch_waits_for_the_audits_of_earlier_ones` is expected to fail.
 
-## `queue_full` means too many unfinished batches or uploads: open
+## `queue_full` means too many unfinished batches or uploads
 
-A strained bucket gives it too, to a batch that would wait over 20 s behind its tenant's earlier ones.
+A strained bucket gave it too, to a batch that would wait over 20 s behind its tenant's earlier ones.
 
 Such a batch can be taken, held or refused. We tried each, with the other limits for a strained bucket in place.
 The real runs are [the case of slices](../strained-bucket.md) in `scripts/overload-store`, with `--capacity 3.5 --loads 4 --seconds 120`. Each is one run of a debug build on a busy machine.
@@ -54,7 +54,7 @@ The real runs are [the case of slices](../strained-bucket.md) in `scripts/overlo
 
 The model made all four look alike, but on real processes the rate kept falling once every batch was taken.
 Holding has no bound. In the model, with 480 batches in all, 328 calls waited for over 45 s, and one for 174. Our client gives a silent call up after 45 s, and a proxy would end it with no word of when to come again.
-The other transient code, `unavailable`, would send clients to look for another leader. So the refusal stays.
+The other transient code, `unavailable`, would send clients to look for another leader. So the refusal stayed.
 
 We tried again once barriers no longer waited for the bucket, and [a batch had one pack](../one-pack.md). The refusal and the limit of 32 runs were deleted, and the window and the sparing of keys stayed. The model again passed. Each row is one run of the same case, on a busy machine.
 
@@ -63,6 +63,18 @@ We tried again once barriers no longer waited for the bucket, and [a batch had o
 | **with the refusal** | 3.65 | 27, 45, 47, 43, 44, 49, 30, 41, 34, 14, 27, 27 |
 | without | 3.03 | 36, 47, 46, 45, 48, 31, 19, 16, 18, 27, 16, 20 |
 
-The rate fell to two fifths after 50 s, and overload must not lower it, so both stay. We did not trace the cause. By then about 500 batches wait. Their packs may push earlier ones out of the leader's memory, so that workers read those from the narrow bucket, and their calls near the client's 45 s. The next thing to try is to read a call only once its pack has a place in the window.
+The rate fell to two fifths after 50 s, and overload must not lower it, so both were put back.
 
-`nor_is_a_batch_refused_that_its_tenants_queue_has_room_for` is expected to fail.
+**The cause** was the leader's memory for packs. We ran the same case again, and counted. For 40 s the leader read nothing from the bucket. Then the packs that waited for the window passed 256 MiB, and pushed each other out, though workers were already being asked for their chunks. From then on a proof took 20 to 44 GETs and 6 to 22 hedges, on the link that was already the limit.
+We had also suspected the client's 45 s, since the times agreed. That was wrong.
+
+A pack now stays in memory until its write has ended, and stored ones have a thirty-second of the machine. The refusal and the limit of 32 runs are gone. Each row is one run on a busy machine.
+
+| with no refusal | proofs a second | proofs in each ten seconds |
+|---|---:|---|
+| packs push each other out | 3.7, and 2.3 in the last 40 s | 46, 42, 48, 42, 41, 29, 21, 15, 21, 25, each counted over nine |
+| **they stay** | 4.24 | 40, 28, 46, 47, 36, 47, 42, 44, 50, 47, 44, 35 |
+
+In the second run the leader read no slice from the bucket. The two changes were not run apart. Under a lasting overload a call may now wait for minutes, until its tenant's queue is full. Our client repeats it, and waits twice as long each time.
+
+The test is `uploads_beyond_what_the_bucket_takes_are_not_refused_and_starve_no_job_that_runs`.
