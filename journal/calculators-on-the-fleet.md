@@ -1,6 +1,6 @@
 # Calculators on the fleet
 
-**Replaced by [no-lots](no-lots.md).**
+*Replaced by [no lots](no-lots.md).*
 
 ## The problem
 

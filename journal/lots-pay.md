@@ -1,6 +1,6 @@
 # Paying for lots
 
-**Replaced by [no-lots](no-lots.md).**
+*Replaced by [no lots](no-lots.md).*
 
 **Problem.** A worker could lose the pay for [a lot](calculators-on-the-fleet.md) in three ways, all found by reading. It had no note to hold against a receipt. A batch that got no run paid for nothing.
 And the price came from the leader's latest calculation, which the tenant could make a quick one, and then take 2 s in every lot.

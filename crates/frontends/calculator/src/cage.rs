@@ -1,4 +1,4 @@
-//! Calculating in a child process, for a worker or a coordinator, whose own process has its keys.
+//! Calculating in a child process, for a coordinator, whose own process has its keys.
 //!
 //! Wasmtime is the first wall, and this is the second. The child has no environment, and on Linux it
 //! can open no file or socket, and reach no other process. `journal/caged-calculators.md` has its cost.

@@ -60,7 +60,7 @@ struct Request {
 }
 
 impl Taping {
-    /// For a coordinator or a worker. `None` if the module cannot have a tape.
+    /// For a coordinator. `None` if the module cannot have a tape.
     pub fn in_service(wasm: &[u8], bytes: u64) -> Option<Arc<Self>> {
         Self::new(wasm, Digest::of(wasm), Home::Service(bytes))
     }
