@@ -25,16 +25,58 @@ use crate::{
 pub struct Traffic {
     /// Requests whose workers lacked keys for them.
     pub cold_requests: u64,
-    /// Of keys that a request waited for.
-    pub awaited_bytes: u64,
-    /// Of keys that were ordered ahead of need.
-    pub prefetched_bytes: u64,
-    /// Of keys of either kind that are said to have arrived.
+    key_bytes: [u64; Cause::ALL.len()],
+    /// Of keys of any cause that are said to have arrived.
     pub fetched_bytes: u64,
     /// Of slices, whether they travel in an order or not.
     pub slice_bytes: u64,
     /// Requests that the backstop sent.
     pub copies: u64,
+}
+
+/// Why a worker fetches keys.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Cause {
+    /// A chunk has too few copies.
+    Stock,
+    /// Its holders are far or crowded.
+    Wish,
+    /// A run waits for them.
+    Warming,
+    /// The worker is the first to be asked for a request.
+    Home,
+    /// Placement asks it beside another.
+    Hedge,
+    /// So does the backstop.
+    Backstop,
+}
+
+impl Cause {
+    /// Those ahead of need come first.
+    pub const ALL: [Self; 6] =
+        [Self::Stock, Self::Wish, Self::Warming, Self::Home, Self::Hedge, Self::Backstop];
+
+    /// For metrics.
+    pub fn name(self) -> &'static str {
+        ["stock", "wish", "warming", "home", "hedge", "backstop"][self as usize]
+    }
+}
+
+impl Traffic {
+    /// The bytes of keys that were ordered for this cause.
+    pub fn keys(&self, cause: Cause) -> u64 {
+        self.key_bytes[cause as usize]
+    }
+
+    /// Those that were ordered ahead of need.
+    pub fn prefetched_bytes(&self) -> u64 {
+        self.key_bytes[..Cause::Home as usize].iter().sum()
+    }
+
+    /// Those that a request waited for.
+    pub fn awaited_bytes(&self) -> u64 {
+        self.key_bytes[Cause::Home as usize..].iter().sum()
+    }
 }
 
 #[derive(Default)]
@@ -83,7 +125,7 @@ impl Scheduler {
     }
 
     /// The worker will fetch those of the keys that it lacks. Returns the bytes that this adds.
-    pub(crate) fn await_keys(&mut self, address: Address, keys: &[Key]) -> u64 {
+    pub(crate) fn await_keys(&mut self, address: Address, keys: &[Key], cause: Cause) -> u64 {
         let (worker, before) = (&self.fleet.workers[&address], self.downloads.bytes);
         if before == 0 {
             self.downloads.moving_until = self.now + STANDSTILL;
@@ -97,6 +139,7 @@ impl Scheduler {
                 self.downloads.bytes += *new.insert(key.bytes);
             }
         }
+        self.downloads.traffic.key_bytes[cause as usize] += self.downloads.bytes - before;
         self.downloads.bytes - before
     }
 
@@ -110,8 +153,12 @@ impl Scheduler {
             traffic.cold_requests += 1;
             let lacking = keys.iter().filter(|key| !self.fleet.workers[&address].holds(key));
             let needed = lacking.map(|key| key.bytes).sum();
-            let added = self.await_keys(address, &Vec::from(keys));
-            self.downloads.traffic.awaited_bytes += added;
+            let cause = match reason {
+                Reason::Placed if owed.is_hedge => Cause::Hedge,
+                Reason::Placed => Cause::Home,
+                _ => Cause::Backstop,
+            };
+            let added = self.await_keys(address, &Vec::from(keys), cause);
             self.note_fetcher(address, cut, owed.chunk);
             self.set_due(address, added, needed);
         }

@@ -18,7 +18,7 @@ use shardproof_accountable::Address;
 use shardproof_digest::Digest;
 
 use crate::{
-    Command, Keys, Scheduler, Time,
+    Cause, Command, Keys, Scheduler, Time,
     costs::Votes,
     runs::Run,
     table::Table,
@@ -249,15 +249,23 @@ impl Scheduler {
             orders.push((address, order));
         }
         let given = orders.len();
-        orders.into_iter().for_each(|(address, chunks)| self.order_keys(address, id, chunks));
+        orders
+            .into_iter()
+            .for_each(|(address, chunks)| self.order_keys(address, id, chunks, Cause::Stock));
         given
     }
 
     /// The worker must have no other order.
-    pub(crate) fn order_keys(&mut self, worker: Address, cut: Digest, chunks: Vec<u32>) {
+    pub(crate) fn order_keys(
+        &mut self,
+        worker: Address,
+        cut: Digest,
+        chunks: Vec<u32>,
+        cause: Cause,
+    ) {
         let keys = chunks.iter().flat_map(|&chunk| &self.cuts[&cut].keys.chunks[chunk as usize]);
         let keys = Vec::from_iter(keys.copied());
-        self.downloads.traffic.prefetched_bytes += self.await_keys(worker, &keys);
+        self.await_keys(worker, &keys, cause);
         chunks.iter().for_each(|&chunk| self.note_fetcher(worker, cut, chunk));
         self.commands.push_back(Command::Prefetch { worker, keys });
         let order = Some((cut, chunks, self.now + ORDER_TIMEOUT));

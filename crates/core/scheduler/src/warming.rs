@@ -10,7 +10,7 @@ use rand::RngExt;
 use shardproof_accountable::Id;
 
 use crate::{
-    Scheduler, Time,
+    Cause, Scheduler, Time,
     runs::Run,
     tuning::{AMPLY_IDLE, CROWDED, FOR_WARMING, SMALL_POOL, WARMING, WARMING_PERIOD},
     worker::Worker,
@@ -58,7 +58,7 @@ impl Scheduler {
                 return true;
             }
             self.runs[&id].warmed.insert(chunk);
-            self.order_keys(taker, cut, vec![chunk]);
+            self.order_keys(taker, cut, vec![chunk], Cause::Warming);
         }
         false
     }

@@ -34,6 +34,7 @@ pub struct Machine {
     pub frozen_until: Time,
     /// Until then it holds each answer back.
     pub straggles_until: Time,
+    pub lies: bool,
     /// With whether each has arrived.
     pub keys: HashMap<Digest, bool>,
     pub fetches: usize,

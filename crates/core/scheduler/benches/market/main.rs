@@ -8,8 +8,10 @@ mod scenes;
 mod store;
 mod world;
 
-use self::scenes::{Cell, SCENES, Scene, Trouble};
-use self::world::World;
+use shardproof_scheduler::{Cause, SECOND, Time};
+
+use self::scenes::{Cell, SCENES, Scene, Trial, Trouble};
+use self::world::{Tally, World};
 
 fn main() {
     let mut args = std::env::args().skip(1).filter(|arg| !arg.starts_with('-'));
@@ -17,6 +19,9 @@ fn main() {
     let seed = args.next().map_or(0, |seed| seed.parse().expect("a seed is a number"));
     for scene in SCENES.into_iter().filter(|scene| scene.name.contains(&part)) {
         let mut tally = World::new(scene, seed).play();
+        if scene.trial.is_some() {
+            print_trial(scene, &tally);
+        }
         tally.latencies.sort_unstable();
         tally.errors.sort_unstable_by(f64::total_cmp);
         let (jobs, span) = (tally.jobs as f64, (scene.length / 2) as f64);
@@ -49,4 +54,33 @@ fn main() {
             );
         }
     }
+}
+
+fn print_trial(scene: Scene, tally: &Tally) {
+    let half = scene.length / 2;
+    let of = |is_of: &dyn Fn(&(usize, bool, Time)) -> bool| {
+        let all = tally.latencies.iter().zip(&tally.kinds).filter(|(_, kind)| is_of(kind));
+        let mut all = Vec::from_iter(all.map(|(&time, _)| time));
+        all.sort_unstable();
+        let late = all.iter().filter(|&&it| it > 10 * SECOND).count();
+        let median = all.get(all.len() / 2).map_or(f64::NAN, |&it| it as f64 / 1e6);
+        format!("{late} of {} ({median:.1} s)", all.len())
+    };
+    println!(
+        "{:14} over 10 s, with medians: {}; sha256 {}; spoiled {}; in the first 20 s {}",
+        scene.name,
+        of(&|_| true),
+        of(&|kind| kind.0 == 2),
+        of(&|kind| kind.1),
+        of(&|kind| kind.2 < half + 20 * SECOND),
+    );
+    let each = |bytes: u64| bytes as f64 / 1e6 / tally.jobs as f64;
+    let causes = Cause::ALL.map(|it| format!("{} {:.1}", it.name(), each(tally.ordered.keys(it))));
+    let cores = Vec::from_iter(tally.busy_at.values().map(|it| it / half));
+    println!(
+        "{:14} MB a job: {:.1} before the load; {}. Busy cores by distance: {cores:?}",
+        "",
+        each(tally.early_key_bytes),
+        causes.join(", "),
+    );
 }

@@ -30,6 +30,7 @@ pub struct Scene {
     pub leader: Option<Leader>,
     /// As in the taped load, workers have one speed, and only its own link limits a worker's downloads.
     pub is_taped: bool,
+    pub trial: Option<Trial>,
     /// Its second half is measured.
     pub length: Time,
 }
@@ -42,6 +43,13 @@ pub struct Cell {
     pub pause: Time,
     /// The time between two workers' being exchanged for those of other cells.
     pub lending_gap: Time,
+}
+
+/// The target on separate machines.
+#[derive(Clone, Copy)]
+pub struct Trial {
+    /// Of its hosts.
+    pub tenths_with_ifma: usize,
 }
 
 /// One whose barriers wait for no bucket.
@@ -75,6 +83,7 @@ const LONE: Scene = Scene {
     fineness: None,
     leader: None,
     is_taped: false,
+    trial: None,
     length: 240 * SECOND,
 };
 const BACKLOG: Scene = Scene { name: "backlog-128", tenants: 8, in_flight: 32, ..LONE };
@@ -123,12 +132,26 @@ const WHOLE: Scene = Scene {
 const TAPED: Scene =
     Scene { name: "taped-1000", circuits: 1, is_taped: true, length: 50 * SECOND, ..WHOLE };
 const THIRD: Scene = Scene { name: "third-333", workers: 333, tenants: 22, rate: 5.0, ..WHOLE };
+const TRIAL: Scene = Scene {
+    name: "trial-plain",
+    cell: Some(Cell { warm: 0.0, pause: 90 * SECOND, lending_gap: 3600 * SECOND }),
+    fineness: Some([1; 3]),
+    trial: hosts(0),
+    length: 600 * SECOND,
+    ..WHOLE
+};
+const QUARTER: Scene =
+    Scene { name: "quarter-full", workers: 256, tenants: 16, rate: 3.75, ..TRIAL };
+
+const fn hosts(tenths_with_ifma: usize) -> Option<Trial> {
+    Some(Trial { tenths_with_ifma })
+}
 
 const fn leader(slowness: f64, trouble: Trouble) -> Option<Leader> {
     Some(Leader { slowness, trouble })
 }
 
-pub const SCENES: [Scene; 39] = [
+pub const SCENES: [Scene; 44] = [
     LONE,
     BACKLOG,
     Scene { name: "faults-128", in_flight: 0, rate: 0.55, fault_gap: Some(4 * SECOND), ..BACKLOG },
@@ -173,6 +196,11 @@ pub const SCENES: [Scene; 39] = [
     Scene { name: "tail-busy", rate: 4.0, ..TAIL },
     WHOLE,
     THIRD,
+    TRIAL,
+    Scene { name: "trial-mixed", trial: hosts(5), ..TRIAL },
+    Scene { name: "trial-ifma", trial: hosts(10), ..TRIAL },
+    QUARTER,
+    Scene { name: "quarter-light", rate: 1.5, length: 300 * SECOND, ..QUARTER },
     TAPED,
     Scene { name: "taped-333", workers: 333, tenants: 22, rate: 5.0, ..TAPED },
     Scene { name: "taped-busy", rate: 25.0, ..TAPED },

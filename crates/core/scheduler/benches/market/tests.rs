@@ -9,7 +9,7 @@ mod world;
 
 use shardproof_scheduler::SECOND;
 
-use self::scenes::{Cell, Leader, SCENES, Scene, Trouble};
+use self::scenes::{Cell, Leader, SCENES, Scene, Trial, Trouble};
 use self::world::{Tally, World};
 
 fn play(name: &str, seed: u8) -> (Scene, Tally) {

@@ -19,7 +19,7 @@ use super::{
     shares::{Job, Lane, Shares},
 };
 use crate::{
-    SECOND, Scheduler, Time,
+    Cause, SECOND, Scheduler, Time,
     runs::Run,
     tuning::{DRAWN, FOR_WISHES, FORGIVEN_ARREARS, HOLDERS, SMALL_POOL},
     worker::Worker,
@@ -91,7 +91,7 @@ impl Scheduler {
         self.work += (lanes.len() + chunks) as u64;
         for (worker, chunk) in wishes {
             if self.spent(0) < FOR_WISHES {
-                self.order_keys(worker, cut, vec![chunk]);
+                self.order_keys(worker, cut, vec![chunk], Cause::Wish);
             }
         }
         let run = &mut self.runs[&id];

@@ -13,7 +13,7 @@ use super::{
     matching::Matching,
     shares::{Job, Lane},
 };
-use crate::{Scheduler, Time, tuning::JITTER};
+use crate::{Cause, Scheduler, Time, tuning::JITTER};
 
 /// One chunk in this many may have its keys fetched for the sake of a later move.
 const CHUNKS_PER_DOWNLOAD: usize = 32;
@@ -72,7 +72,9 @@ impl Scheduler {
         homes.into_iter().for_each(|(chunk, home)| run.set_home(chunk, Some(home)));
         run.layout.iter_mut().filter(|_| gains).for_each(|layout| layout.shares = shares);
         let cut = run.workload.keys.cut;
-        downloads.into_iter().for_each(|(worker, chunk)| self.order_keys(worker, cut, vec![chunk]));
+        downloads
+            .into_iter()
+            .for_each(|(worker, chunk)| self.order_keys(worker, cut, vec![chunk], Cause::Wish));
     }
 }
 

@@ -137,7 +137,7 @@ fn the_counts_of_keys_are_what_the_store_sent() {
     store.prove(0..4);
     let (traffic, sent) = (store.rig.scheduler.traffic(), store.held.len() as u64 * BYTES);
     assert_eq!(traffic.fetched_bytes, sent);
-    assert!(traffic.awaited_bytes + traffic.prefetched_bytes >= sent, "{traffic:?}");
+    assert!(traffic.awaited_bytes() + traffic.prefetched_bytes() >= sent, "{traffic:?}");
     assert!(traffic.cold_requests > 0 && traffic.slice_bytes >= 4 * u64::from(CHUNKS));
 }
 

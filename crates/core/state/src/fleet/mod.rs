@@ -308,8 +308,8 @@ impl Fleet {
         let traffic = self.scheduler.traffic();
         overview.cold_requests = traffic.cold_requests;
         overview.backstop_copies = traffic.copies;
-        overview.awaited_key_bytes = traffic.awaited_bytes;
-        overview.prefetched_key_bytes = traffic.prefetched_bytes;
+        overview.awaited_key_bytes = traffic.awaited_bytes();
+        overview.prefetched_key_bytes = traffic.prefetched_bytes();
         overview.fetched_key_bytes = traffic.fetched_bytes;
         overview.slice_bytes = traffic.slice_bytes;
     }

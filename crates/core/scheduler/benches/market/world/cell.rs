@@ -27,7 +27,8 @@ pub const STEPS: [(Time, bool); 12] = [
 pub const STORE_BYTES_PER_S: u64 = 180_000_000;
 /// A straggler holds each answer back for so long.
 pub const STRAGGLE: Time = 2 * SECOND;
-const SPELL: Time = 10 * SECOND;
+pub const SPELL: Time = 10 * SECOND;
+pub const SEATS_A_STRAGGLER: u64 = 20;
 /// Combining a barrier's answers and committing them, with no wait for the bucket.
 const COMMIT: Time = 15 * MILLISECOND;
 const LIFE: Time = 1000 * SECOND;
@@ -47,9 +48,13 @@ impl World {
         self.grow((cell.warm * workers as f64) as usize);
         self.at(half - cell.pause, move |world| world.grow(workers));
         let each = workers as Time;
-        self.keep_picking(20 * SPELL / each, |world, number| {
-            world.machines[number].straggles_until = world.now + SPELL
-        });
+        if self.scene.trial.is_some() {
+            self.begin_trial(half - cell.pause);
+        } else {
+            self.keep_picking(SEATS_A_STRAGGLER * SPELL / each, |world, number| {
+                world.machines[number].straggles_until = world.now + SPELL
+            });
+        }
         self.keep_picking(LIFE / each, |world, number| {
             world.replace(number);
             world.join(number);
@@ -72,7 +77,7 @@ impl World {
             + self.store.time_for(MARK_BYTES)
     }
 
-    fn keep_picking(&mut self, gap: Time, event: fn(&mut Self, usize)) {
+    pub(super) fn keep_picking(&mut self, gap: Time, event: fn(&mut Self, usize)) {
         self.at(self.now + gap, move |world| {
             let number = world.traffic.random_range(0..world.scene.workers);
             if number < world.machines.len() {

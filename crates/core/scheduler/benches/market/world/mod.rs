@@ -3,6 +3,7 @@
 mod cell;
 mod leader;
 mod target;
+mod trial;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -15,7 +16,7 @@ use shardproof_accountable::{Address, Id, JobName, Question, Want};
 use shardproof_digest::Digest;
 use shardproof_scheduler::{
     Command, Demand, HandedBack, Key, Keys, MILLISECOND, Newcomer, SECOND, Scheduler, Service,
-    Standing, Step, Time, Tuning, Usage, Workload,
+    Standing, Step, Time, Traffic, Tuning, Usage, Workload,
 };
 
 use self::{leader::Thread, target::Cut};
@@ -66,6 +67,13 @@ pub struct Tally {
     pub requests: u64,
     pub hedges: u64,
     pub key_bytes: u64,
+    /// The same before the scene's second half, and the scheduler's own count of both halves.
+    pub early_key_bytes: u64,
+    pub ordered: Traffic,
+    /// For each timed job: its circuit, whether it was spoiled, and when it was due.
+    pub kinds: Vec<(usize, bool, Time)>,
+    /// What workers at each distance computed.
+    pub busy_at: BTreeMap<Time, Time>,
     /// Real time, in the scheduler and in telling it what the runs want.
     pub scheduling: Duration,
     /// The same by the scheduler's own count, and the time of a leader that takes any.
@@ -92,6 +100,10 @@ struct Job {
     wanted: BTreeSet<u32>,
     signers: Vec<Option<Address>>,
     helpers: BTreeSet<Address>,
+    circuit: usize,
+    attempt: u32,
+    /// The chunks whose first step is false, with their liars.
+    lies: BTreeMap<u32, Address>,
 }
 
 pub struct World {
@@ -111,6 +123,8 @@ pub struct World {
     thread: Thread,
     steps: &'static [(Time, bool)],
     tally: Tally,
+    /// A trial's proofs that wait for their tenants' earlier ones, by batch.
+    unpublished: BTreeMap<u64, Job>,
 }
 
 fn digest(of: u128, first: usize, second: u32) -> Digest {
@@ -120,7 +134,8 @@ fn digest(of: u128, first: usize, second: u32) -> Digest {
 
 impl Job {
     fn request(&self, chunk: u32) -> Digest {
-        digest(u128::from_be_bytes(self.workload.job.run.0), self.barrier, chunk)
+        let step = self.barrier + self.times.len() * (self.attempt as usize - 1);
+        digest(u128::from_be_bytes(self.workload.job.run.0), step, chunk)
     }
 
     fn demand(&self) -> Demand<'_> {
@@ -139,7 +154,7 @@ impl Job {
             is_resumed: false,
             is_inherited: false,
             signers: &[],
-            attempt: 1,
+            attempt: self.attempt,
             question: Some(question).filter(|it| !it.wanted.is_empty()),
             set_aside: &NOBODY,
             benched: None,
@@ -154,6 +169,7 @@ impl World {
             let key = |kind, chunk| Key { digest: digest(number, kind, chunk), bytes: KEY_BYTES };
             let basis = |chunk| Key { digest: digest(0, 1, chunk), bytes: KEY_BYTES };
             let chunks = match scene.is_stacked {
+                _ if scene.trial.is_some() => trial::keys(number as usize),
                 _ if scene.cell.is_some() => {
                     Cut::of(scene, number as usize).map_or_else(|| cell::keys(number), Cut::keys)
                 }
@@ -164,6 +180,8 @@ impl World {
         };
         let bytes_per_s = if scene.is_taped {
             1 << 40
+        } else if scene.trial.is_some() {
+            trial::STORE_BYTES_PER_S
         } else if scene.cell.is_some() {
             // Today's target has one store of three machines.
             cell::STORE_BYTES_PER_S * scene.leader.map_or(1000, |_| 3 * scene.workers as u64) / 1000
@@ -186,6 +204,7 @@ impl World {
             thread: Thread::default(),
             steps: if scene.cell.is_some() { &cell::STEPS } else { &STEPS },
             tally: Tally::default(),
+            unpublished: BTreeMap::new(),
         }
     }
 
@@ -204,7 +223,9 @@ impl World {
         self.at(SECOND, Self::foretell);
         self.at(SECOND, Self::arrive);
         self.at(SECOND, Self::strike);
-        self.at(self.scene.length / 2, |world| world.tally = Tally::default());
+        self.at(self.scene.length / 2, |world| {
+            world.tally = Tally { early_key_bytes: world.tally.key_bytes, ..Tally::default() }
+        });
         while self.now < self.scene.length {
             self.now += MILLISECOND;
             if self.scene.leader.is_none() {
@@ -215,7 +236,7 @@ impl World {
             }
             self.lead();
         }
-        self.tally
+        Tally { ordered: self.scheduler.traffic(), ..self.tally }
     }
 
     fn plan(&mut self) {
@@ -265,9 +286,10 @@ impl World {
     fn machine(&self, number: usize) -> Machine {
         let new = if self.scene.cell.is_some() { Machine::rented } else { Machine::new };
         let machine = new(number, self.now);
-        match self.scene.is_taped {
-            true => Machine { speed: TAPED_SPEED, link: number, ..machine },
-            false => machine,
+        match self.scene.trial {
+            Some(trial) => Machine { speed: trial.speed(&machine), ..machine },
+            None if self.scene.is_taped => Machine { speed: TAPED_SPEED, link: number, ..machine },
+            None => machine,
         }
     }
 
@@ -361,7 +383,11 @@ impl World {
         let step = |&(time, is_heavy): &(Time, bool)| {
             (time, Step { estimate: 2 * time, is_heavy, reads_all_keys: is_heavy })
         };
-        let (times, steps) = cut.map_or_else(|| self.steps.iter().map(step).unzip(), Cut::steps);
+        let (times, steps) = match cut {
+            _ if self.scene.trial.is_some() => trial::steps(circuit),
+            Some(cut) => cut.steps(),
+            None => self.steps.iter().map(step).unzip(),
+        };
         let chunk_rows = cut.map_or(1 << 17, |cut| cut.scaled(1 << 17));
         let job = Job {
             workload: Workload { job: name, keys, chunk_rows, steps },
@@ -377,6 +403,9 @@ impl World {
             wanted: (0..chunks as u32).collect(),
             signers: vec![None; chunks],
             helpers: BTreeSet::new(),
+            circuit,
+            attempt: 1,
+            lies: BTreeMap::new(),
         };
         self.jobs.insert(run, job);
         cut.into_iter().for_each(|cut| self.upload(run, cut));
@@ -391,34 +420,58 @@ impl World {
         if job.request(chunk) == request && job.wanted.remove(&chunk) {
             job.signers[chunk as usize] = Some(worker);
             job.helpers.insert(worker);
+            let machine = &self.machines[Machine::number(worker)];
+            if machine.lies && job.barrier == 0 {
+                job.lies.insert(chunk, worker);
+            }
             if job.wanted.is_empty() && job.is_acknowledged {
                 let kind = usize::from(job.barrier > 0) + (job.barrier + 1) / job.times.len();
                 self.tally.barriers[kind] += self.now - job.opened;
+                let attempt = job.attempt;
                 let gap = self.scene.cell.map_or(GAP, |_| self.gap());
                 self.at(self.now + gap, move |world| {
                     world.tell(|it| it.note_mark(gap, QUICKEST_MARK));
-                    world.hear_twice(move |world| world.proceed(run))
+                    world.hear_twice(move |world| world.proceed(run, attempt))
                 });
             }
         }
     }
 
-    fn proceed(&mut self, run: Id) {
+    fn proceed(&mut self, run: Id, attempt: u32) {
+        let Some(job) = self.jobs.get(&run).filter(|it| it.attempt == attempt) else { return };
+        if !job.wanted.is_empty() || job.barrier + 1 == job.times.len() && self.blame(run) {
+            return;
+        }
         self.news.push(run);
         let job = self.jobs.get_mut(&run).expect("it is live");
         (job.barrier, job.wanted) = (job.barrier + 1, (0..job.signers.len() as u32).collect());
         job.opened = self.now;
         if job.barrier == job.times.len() {
-            let job = self.jobs.remove(&run).expect("it is live");
+            let mut job = self.jobs.remove(&run).expect("it is live");
             let (time, is_patient) = (self.now - job.due, job.workload.job.tenant == PATIENT);
             let error = job.expected.map(|end| end.abs_diff(self.now) as f64 / time as f64);
             self.tally.jobs += 1;
-            self.tally.latencies.extend((!is_patient).then_some(time));
             self.tally.errors.extend(error);
-            self.tell(|it| it.vouch_for(job.helpers));
+            self.tell(|it| it.vouch_for(std::mem::take(&mut job.helpers)));
+            if !is_patient {
+                self.publish(job);
+            }
             if is_patient || self.scene.rate == 0.0 {
                 self.refill();
             }
+        }
+    }
+
+    /// A trial is timed until a proof is published, in its tenant's order.
+    fn publish(&mut self, job: Job) {
+        let tenant = job.workload.job.tenant.clone();
+        let live = self.jobs.values().map(|it| &it.workload.job).filter(|it| it.tenant == tenant);
+        let next = live.map(|it| it.batch).min().filter(|_| self.scene.trial.is_some());
+        self.unpublished.insert(job.workload.job.batch, job);
+        let is_own = |_: &u64, it: &mut Job| it.workload.job.tenant == tenant;
+        for (_, job) in self.unpublished.extract_if(..next.unwrap_or(u64::MAX), is_own) {
+            self.tally.latencies.push(self.now - job.due);
+            self.tally.kinds.push((job.circuit, job.attempt > 1, job.due));
         }
     }
 
@@ -545,7 +598,7 @@ impl World {
                 });
             }
             let crowding = self.crowding();
-            let Machine { queue, running, warm, speed, keys, msm_priority, .. } =
+            let Machine { queue, running, warm, speed, keys, msm_priority, round_trip, .. } =
                 &mut self.machines[number];
             let fits = |it: &Task| {
                 usize::from(it.is_heavy) == lane
@@ -571,6 +624,7 @@ impl World {
             }
             running[lane] = Some((request, end));
             self.tally.busy += took;
+            *self.tally.busy_at.entry(*round_trip).or_default() += took;
             for (_, end) in (*running).into_iter().flatten() {
                 self.on(worker, end, Self::work);
             }

@@ -7,7 +7,7 @@ use rand::RngExt;
 use shardproof_accountable::Id;
 use shardproof_scheduler::{Key, MILLISECOND, SECOND, Step, Time};
 
-use super::{World, digest};
+use super::{World, digest, trial};
 use crate::Scene;
 
 /// Of a chunk of `payments` in the coarsest cut, on one fast core, and whether each has an MSM.
@@ -78,7 +78,10 @@ impl World {
 
     /// Its slices are stored during the second half of its upload.
     pub(super) fn upload(&mut self, run: Id, cut: Cut) {
-        let usual = [1.4, 1.4, 2.4][cut.circuit] * SECOND as f64;
+        let usual = match self.scene.trial {
+            Some(_) => trial::CIRCUITS[cut.circuit].upload as f64,
+            None => [1.4, 1.4, 2.4][cut.circuit] * SECOND as f64,
+        };
         let time = (usual * self.traffic.random_range(0.6..1.7)) as Time;
         let job = self.jobs.get_mut(&run).expect("it is new");
         let chunks = std::mem::take(&mut job.wanted).len() as u64;
