@@ -16,7 +16,10 @@ use shardproof_accountable::Address;
 use crate::{
     Acceptable, Key, SECOND, Scheduler, Time,
     runs::Reason,
-    tuning::{AWAITING, BUDGET_A_WORKER, HALF_LIFE, LEAST_BUDGET, LINGERING, STANDSTILL, THRIFT},
+    tuning::{
+        AWAITING, BUDGET_A_WORKER, HALF_LIFE, LEAST_BUDGET, LINGERING, PREFETCH_PERIOD, STANDSTILL,
+        THRIFT,
+    },
     worker::{Owed, Worker, short},
 };
 
@@ -83,6 +86,8 @@ impl Traffic {
 pub struct Downloads {
     workers: BTreeMap<Address, Awaited>,
     bytes: u64,
+    /// Those that the backstop's copies have lately needed. They fade in about [`HALF_LIFE`].
+    copied: u64,
     thrifty_until: Time,
     /// Each key that arrives puts this off by its time on the worst acceptable link.
     moving_until: Time,
@@ -159,6 +164,7 @@ impl Scheduler {
                 _ => Cause::Backstop,
             };
             let added = self.await_keys(address, &Vec::from(keys), cause);
+            self.downloads.copied += if cause == Cause::Backstop { added } else { 0 };
             self.note_fetcher(address, cut, owed.chunk);
             self.set_due(address, added, needed);
         }
@@ -207,7 +213,8 @@ impl Scheduler {
     }
 
     pub(crate) fn review_downloads(&mut self) {
-        let Downloads { workers, bytes, thrifty_until, .. } = &mut self.downloads;
+        let Downloads { workers, bytes, copied, thrifty_until, .. } = &mut self.downloads;
+        *copied -= *copied / (HALF_LIFE / PREFETCH_PERIOD);
         workers.retain(|address, Awaited { keys, until, .. }| {
             let worker = &mut self.fleet.workers[address];
             let goes_on = !keys.is_empty() && (self.now <= *until || worker.is_awaited());
@@ -256,9 +263,10 @@ impl Scheduler {
         self.spent(0) >= 1.0
     }
 
-    /// Those who have just overrun a download, while the budget is spent.
+    /// Those who have just overrun a download, while the budget is spent. Copies count here for
+    /// longer than they are on their way, or they could keep the keys' sources full for ever.
     pub(crate) fn laggards(&self) -> Option<&BTreeMap<Address, Time>> {
-        self.is_store_busy().then_some(&self.downloads.laggards)
+        (self.spent(self.downloads.copied) >= 1.0).then_some(&self.downloads.laggards)
     }
 
     /// Whether the worker has or awaits all of them.

@@ -4,9 +4,9 @@
 //! download. Workers who are near and fast keep more than others. Only a few download at a time, so that a thousand who join do not swamp the store.
 //! A busy circuit gets further copies from placement, once its holders are far or crowded.
 //!
-//! A cell with no jobs also *stocks* the strangers who wait in line. A sudden load then finds its keys
-//! all over the fleet, and not on the few workers who were first. Strangers may claim keys that
-//! they lack, so with a job in hand only the copies in its pool count.
+//! A cell with no jobs also [stocks](crate::stocking) the strangers who wait in line. A sudden load then
+//! finds its keys all over the fleet, and not on the few workers who were first. Strangers may claim
+//! keys that they lack, so with a job in hand only the copies in its pool count.
 
 use alloc::{
     collections::{BTreeMap, VecDeque},
@@ -23,14 +23,12 @@ use crate::{
     runs::Run,
     table::Table,
     tuning::{
-        CUTS, DOWNLOADS, FOR_COPIES, LULL, ORDER_BYTES, ORDER_DOUBLINGS, ORDER_TIMEOUT,
-        PREFETCH_PERIOD, RETENTION, SMALL_POOL,
+        CUTS, DOWNLOADS, FOR_COPIES, LULL, MOST_STOCK, ORDER_BYTES, ORDER_DOUBLINGS, ORDER_KEYS,
+        ORDER_TIMEOUT, PREFETCH_PERIOD, RETENTION, SMALL_POOL,
     },
     worker::{Owed, Worker},
 };
 
-/// Stocking gives each worker a chunk of each circuit, up to so many times the usual copies.
-const MOST_STOCK: usize = 4;
 /// The pool for a run of so many chunks has all workers.
 const EVERYBODY: usize = usize::MAX;
 
@@ -39,6 +37,8 @@ pub struct Cut {
     pub keys: Keys,
     is_in_rota: bool,
     used: Time,
+    /// How many of the live runs are its own.
+    pub runs: usize,
     /// Who last did a heavy step of each chunk, and so has its keys decoded.
     pub last_hands: Vec<Option<Address>>,
     /// Who last began to fetch each chunk's keys.
@@ -58,7 +58,7 @@ pub struct Prefetch {
 /// The cuts in use, which take turns, and the workers who have orders.
 #[derive(Default)]
 pub struct Rota {
-    cuts: VecDeque<Digest>,
+    pub cuts: VecDeque<Digest>,
     ordered: Vec<Address>,
     pub next: Time,
 }
@@ -82,6 +82,7 @@ impl Scheduler {
             keys: keys.clone(),
             is_in_rota: false,
             used: 0,
+            runs: 0,
             last_hands: Vec::new(),
             fetchers: Vec::new(),
             votes: BTreeMap::new(),
@@ -158,17 +159,34 @@ impl Scheduler {
             cut.is_in_rota = self.rota.cuts.len() < CUTS || self.now < cut.used + RETENTION;
             if cut.is_in_rota {
                 self.rota.cuts.push_back(id);
-                let (chunks, is_idle) = (cut.keys.chunks.len(), self.runs.is_empty());
-                let fleet_stats = &self.fleet.fleet_stats;
-                let stocks =
-                    is_idle && fleet_stats.pool_size(chunks) < fleet_stats.pool_size(EVERYBODY);
-                free -= self.prefetch_cut(id, if stocks { EVERYBODY } else { chunks }, free);
+                let size = if self.runs.is_empty() { EVERYBODY } else { cut.keys.chunks.len() };
+                free -= match self.is_for_all(id, self.fleet.fleet_stats.pool_size(size)) {
+                    true => self.stock(id, size, free),
+                    false => self.prefetch_cut(id, size, free),
+                };
             }
         }
     }
 
-    fn may_prefetch(&self, ordered: u64) -> bool {
+    pub(crate) fn may_prefetch(&self, ordered: u64) -> bool {
         self.spent(ordered) < FOR_COPIES
+    }
+
+    pub(crate) fn may_order(&self, worker: &Worker) -> bool {
+        worker.prefetch.order.is_none() && self.now >= worker.measured.failed_orders.1
+    }
+
+    /// For how many of one cut's chunks.
+    pub(crate) fn room(&self, worker: &Worker, chunk_bytes: u64) -> usize {
+        (worker.cache_bytes / 2 / self.rota.cuts.len() as u64 / chunk_bytes.max(1)) as usize
+    }
+
+    /// Each of the cut's chunks that a worker has an order for.
+    pub(crate) fn ordered_chunks(&self, cut: Digest) -> impl Iterator<Item = (Address, u32)> {
+        self.rota.ordered.iter().flat_map(move |&worker| {
+            let order = self.fleet.workers[&worker].prefetch.order.iter();
+            order.filter(move |it| it.0 == cut).flat_map(|it| &it.1).map(move |&it| (worker, it))
+        })
     }
 
     /// How many of the pool have or await each chunk's keys, and how many chunks each of them has.
@@ -182,9 +200,7 @@ impl Scheduler {
                 *held.entry(address).or_default() += 1;
             }
         }
-        let orders = self.rota.ordered.iter().flat_map(|it| &self.fleet.workers[it].prefetch.order);
-        let ordered = orders.filter(|(of, ..)| *of == cut.keys.cut).flat_map(|(_, all, _)| all);
-        ordered.for_each(|&chunk| copies[chunk as usize] += 1);
+        self.ordered_chunks(cut.keys.cut).for_each(|(_, chunk)| copies[chunk as usize] += 1);
         (copies, held)
     }
 
@@ -195,10 +211,9 @@ impl Scheduler {
         let (mut copies, held) = self.copies(cut, workers);
         let is_quiet = cuts > CUTS && self.now > cut.used + LULL;
         let usual = self.tuning.key_copies;
-        let wanted = match size {
-            _ if is_quiet => usual.min(2),
-            EVERYBODY => (workers / chunks).clamp(usual, MOST_STOCK * usual),
-            _ => usual,
+        let wanted = match is_quiet {
+            true => usual.min(2),
+            false => self.useful_copies(id, workers).min(MOST_STOCK / 2).max(usual),
         };
         self.work += copies.iter().sum::<usize>() as u64;
         // In a small fleet everybody keeps a share. In a large one that would be far more copies.
@@ -210,6 +225,7 @@ impl Scheduler {
         let drawn = self.fleet.draw_from_pool(size, self.rng.random()).take(chunks + SMALL_POOL);
         let pool = self.fleet.in_pool(size, drawn);
         let chunk_bytes = cut.keys.chunks[0].iter().map(|key| key.bytes).sum::<u64>().max(1);
+        let most_chunks = (ORDER_KEYS / cut.keys.chunks[0].len()).clamp(1, 64);
         let worth = |worker: &Worker| {
             (1e6 / worker.slowness(self.busy) / self.distance(worker)) as usize + 1
         };
@@ -217,11 +233,9 @@ impl Scheduler {
         // The stock is for the whole fleet, and not only for those who were drawn.
         let all = if size == EVERYBODY { all * workers / pool.len().max(1) } else { all };
         let mut wanting = Vec::new();
-        let is_free =
-            |it: &Worker| it.prefetch.order.is_none() && self.now >= it.measured.failed_orders.1;
-        for (address, worker) in pool.into_iter().filter(|(_, it)| is_free(it)) {
+        for (address, worker) in pool.into_iter().filter(|(_, it)| self.may_order(it)) {
             let held = held.get(&address).copied().unwrap_or(0);
-            let room = (worker.cache_bytes / 2 / cuts as u64 / chunk_bytes) as usize;
+            let room = self.room(worker, chunk_bytes);
             let share = (wanted * chunks * worth(worker)).div_ceil(all);
             let lacking = share.min(chunks).min(room).saturating_sub(held);
             let fullness =
@@ -244,7 +258,8 @@ impl Scheduler {
                 continue;
             }
             order.sort_by_key(|&c| (copies[c as usize], (c + 1).wrapping_mul(shuffle)));
-            order.truncate(lacking.min(ORDER_BYTES.div_ceil(chunk_bytes) as usize).min(64));
+            order
+                .truncate(lacking.min(ORDER_BYTES.div_ceil(chunk_bytes) as usize).min(most_chunks));
             order.iter().for_each(|&chunk| copies[chunk as usize] += 1);
             orders.push((address, order));
         }

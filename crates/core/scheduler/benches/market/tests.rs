@@ -63,6 +63,16 @@ fn a_leader_at_four_fifths_of_its_capacity_recovers_from_a_stall() {
     assert!(10 * last < 11 * usual, "{last} against {usual}");
 }
 
+/// Its load is 84% of its cores, and it has proved nothing before.
+#[test]
+fn the_targets_fleet_without_ifma_proves_most_batches_in_time_and_fetches_few_keys() {
+    let scene = SCENES.into_iter().find(|it| it.name == "trial-plain").unwrap();
+    let tally = World::new(Scene { length: 240 * SECOND, ..scene }, 0).play();
+    let late = tally.latencies.iter().filter(|&&it| it > 10 * SECOND).count() as u64;
+    assert!(tally.jobs > 1600 && 10 * late < tally.jobs, "{late} of {} are late", tally.jobs);
+    assert!(tally.key_bytes < 20_000_000 * tally.jobs, "{} bytes", tally.key_bytes);
+}
+
 #[test]
 #[should_panic(expected = "known issue")]
 fn a_full_fleet_that_keeps_failing_meets_a_target_for_99_jobs_in_100() {

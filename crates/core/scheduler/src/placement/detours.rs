@@ -12,12 +12,8 @@ impl Scheduler {
     /// Who should be asked in place of the chunk's `home`, if anybody.
     pub(super) fn detour(&mut self, id: Id, chunk: u32, home: Address) -> Option<Address> {
         let run = &self.runs[&id];
-        // While jobs queue, every holder is busy.
-        let may_move = run.barrier == 0
-            && run.costs[0].is_timed
-            && self.saves_time()
-            && self.admission.waiting_jobs == 0
-            && self.may_adapt(run);
+        let may_move =
+            run.barrier == 0 && run.costs[0].is_timed && self.has_choice() && self.may_adapt(run);
         // A stranger keeps its chunk, as that is how it comes to be proven.
         let worker = may_move.then(|| &self.fleet.workers[&home]).filter(|it| it.is_proven())?;
         if self.start(run, worker) <= self.now + self.round_trip(worker) + JITTER {

@@ -17,7 +17,7 @@ use crate::{
         FREE_HEDGES, FRUITLESS_OFFERS, JITTER, MOST_PLACED, MOST_SLACK, PATIENCE_A_HEDGE,
         REQUESTS_A_HEDGE,
     },
-    worker::Worker,
+    worker::{Owed, Worker},
 };
 
 /// One tenant's hedges that its first requests have yet to pay for, counted in those requests.
@@ -58,6 +58,8 @@ impl Scheduler {
         }
         self.runs[&id].next_hedging = self.now + self.period(&self.runs[&id]);
         let (mut fruitless, mut has_idle) = (0, true);
+        // A chunk that has no state yet moves for nothing, and need only find no MSM in its way.
+        let moves_freely = self.has_choice() && self.runs[&id].barrier == 0;
         for (Reverse(eta), chunk, is_late) in self.slow_requests(&self.runs[&id]) {
             if fruitless == FRUITLESS_OFFERS {
                 return;
@@ -69,13 +71,16 @@ impl Scheduler {
             // A worker has one hedge at a time, and none while it is late itself.
             let excused_until = self.now.saturating_sub(self.slack.at(self.now));
             let has_room = |it: &Worker| {
-                it.deadline() >= excused_until && it.owed.iter().all(|owed| !owed.is_hedge)
+                let has_none = |such: fn(&Owed) -> bool| !it.owed.iter().any(such);
+                it.deadline() >= excused_until
+                    && (is_late && has_none(|it| it.is_hedge)
+                        || moves_freely && has_none(|it| it.rank.0))
             };
             let saves_time = self.saves_time();
             let to_beat = if saves_time { eta } else { Time::MAX };
-            let offer = self
-                .best_offer(id, chunk, to_beat, |it| it.owed.is_empty() || is_late && has_room(it));
-            has_idle &= is_late || offer.is_some();
+            let offer =
+                self.best_offer(id, chunk, to_beat, |it| it.owed.is_empty() || has_room(it));
+            has_idle &= is_late || moves_freely || offer.is_some();
             let gains =
                 |it: &Offer| it.answer + JITTER + if is_late { 0 } else { it.afterwards } < eta;
             if let Some(Offer { worker, .. }) = offer.filter(gains) {
@@ -93,7 +98,7 @@ impl Scheduler {
                     .filter(|it| queued.contains(&it.0))
                     .for_each(|it| it.1 = Reason::Withdrawn);
                 queued.into_iter().for_each(|earlier| self.cancel(earlier, request));
-                if self.admission.is_shared() {
+                if self.admission.is_shared() && (is_late || !moves_freely) {
                     self.queue.tenants[tenant].budget.spend();
                 }
             } else {

@@ -21,7 +21,7 @@ use super::{
 use crate::{
     Cause, SECOND, Scheduler, Time,
     runs::Run,
-    tuning::{DRAWN, FOR_WISHES, FORGIVEN_ARREARS, HOLDERS, SMALL_POOL},
+    tuning::{CROWDING, DRAWN, FOR_WISHES, FORGIVEN_ARREARS, HOLDERS, SMALL_POOL},
     worker::Worker,
 };
 
@@ -72,7 +72,7 @@ impl Scheduler {
         }
         let (lot, run) = (self.rng.random(), &self.runs[&id]);
         let mut lanes = self.lanes(run, lot);
-        let job = Job::rest_of(run, self.tuning.spread);
+        let job = self.rest_of(run);
         let shares = job.share_out(&mut lanes, chunks, self.reaches_to_try()).unwrap_or_default();
         if self.admission.is_shared() {
             job.add_slack(&mut lanes, shares);
@@ -105,9 +105,15 @@ impl Scheduler {
         run.layout = Some(layout);
     }
 
-    /// While jobs queue, the fleet's output counts for more than the time of one.
+    /// While jobs queue, the fleet's output counts for more than the time of one. On a large fleet
+    /// [`CROWDING`] sees to that, and leaves some jobs to the near workers alone.
     pub(super) fn reaches_to_try(&self) -> RangeInclusive<usize> {
-        if self.tuning.spread || self.admission.waiting_jobs > 0 { 10..=10 } else { 2..=10 }
+        let needs_all = self.admission.waiting_jobs > 0 && !self.has_choice();
+        if self.tuning.spread || needs_all { 10..=10 } else { 2..=10 }
+    }
+
+    pub(super) fn rest_of(&self, run: &Run) -> Job {
+        Job::rest_of(run, self.tuning.spread, if self.has_choice() { CROWDING } else { 1.0 })
     }
 
     pub(super) fn lanes(&self, run: &Run, lot: u64) -> Vec<Lane<'_>> {

@@ -10,7 +10,7 @@ use crate::{
     Scheduler, Time,
     runs::Run,
     table::shuffled,
-    tuning::{DRAWN, SMALL_POOL},
+    tuning::{DRAWN, HOLDERS, SMALL_POOL},
     worker::Worker,
 };
 
@@ -67,7 +67,9 @@ impl Scheduler {
         if fleet.fleet_stats.pool_size(chunks) <= SMALL_POOL {
             return fleet.in_pool(chunks, fleet.pool(chunks));
         }
-        let holders = fleet.holders(&run.workload.keys.chunks[chunk as usize]).take(2 * DRAWN);
+        // Those who have used the keys last are the busiest, so a shared fleet needs the others too.
+        let most = if self.admission.is_shared() { HOLDERS } else { 2 * DRAWN };
+        let holders = fleet.holders(&run.workload.keys.chunks[chunk as usize]).take(most);
         let idle = fleet.proven.draw_idle(lot).take(DRAWN);
         let crew = shuffled(run.homes.len(), lot).take(DRAWN / 2).filter_map(|at| run.homes[at]);
         let others = fleet.draw_from_pool(chunks, lot).take(DRAWN / 2);

@@ -9,10 +9,7 @@ use alloc::vec::Vec;
 use rand::RngExt;
 use shardproof_accountable::{Address, Id};
 
-use super::{
-    matching::Matching,
-    shares::{Job, Lane},
-};
+use super::{matching::Matching, shares::Lane};
 use crate::{Cause, Scheduler, Time, tuning::JITTER};
 
 /// One chunk in this many may have its keys fetched for the sake of a later move.
@@ -22,7 +19,7 @@ impl Scheduler {
     /// To be called before a barrier's first request is placed.
     pub(super) fn rebalance(&mut self, id: Id) {
         let (lot, run) = (self.rng.random(), &self.runs[&id]);
-        let (job, chunks) = (Job::rest_of(run, false), run.homes.len());
+        let (job, chunks) = (self.rest_of(run), run.homes.len());
         let mut lanes = self.lanes(run, lot);
         for lane in &mut lanes {
             // A move must not rest on a guessed speed. A miss is a reason to get no more, and not to lose any.

@@ -34,6 +34,8 @@ pub struct Job {
     chunk: Time,
     heavy_steps: Time,
     spreading: Time,
+    /// The weight of other runs' work.
+    crowding: f64,
     /// What a chunk costs once more if it moves.
     rebuilding: Time,
 }
@@ -52,13 +54,14 @@ pub struct Shares {
 }
 
 impl Job {
-    pub fn rest_of(run: &Run, is_spread: bool) -> Self {
+    pub fn rest_of(run: &Run, is_spread: bool, crowding: f64) -> Self {
         let steps = &run.workload.steps[run.barrier..];
         Self {
             steps: run.costs[run.barrier..].iter().map(|cost| cost.usual).collect(),
             chunk: run.cost_from(run.barrier),
             heavy_steps: steps.iter().filter(|step| step.is_heavy).count() as Time,
             spreading: if is_spread { SPREADING_TOLL } else { 0 },
+            crowding,
             rebuilding: if run.barrier > 0 { run.rebuilding() } else { 0 },
         }
     }
@@ -137,7 +140,8 @@ impl Job {
         let barrier = |&step: &Time| {
             let used = lanes.iter().zip(quotas).filter(|(_, quota)| **quota > 0);
             let ends = used.map(|(lane, &quota)| {
-                let height = quota as f64 * lane.slowness + lane.load as f64 / self.chunk as f64;
+                let others = self.crowding * lane.load as f64 / self.chunk as f64;
+                let height = quota as f64 * lane.slowness + others;
                 lane.round_trip + (height * step as f64) as Time
             });
             ends.max().unwrap_or(0)

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use shardproof_accountable::Address;
 use shardproof_scheduler::{Command, Key, Keys, MILLISECOND, SECOND, Time, Tuning};
 
-use crate::rig::{Habit, Rig, address, key};
+use crate::rig::{Habit, KEY_BYTES, Rig, address, key};
 
 const CHUNKS: u32 = 16;
 const BYTES: u64 = 16 << 20;
@@ -275,6 +275,23 @@ fn an_idle_cell_stocks_its_strangers_and_a_crowd_of_them_gets_only_so_many_copie
         let fetched = prefetched(&mut with_a_circuit(proven, 1000));
         assert_eq!(fetched.values().sum::<usize>(), 16 * 16);
     }
+}
+
+#[test]
+fn each_worker_of_a_large_fleet_gets_one_chunk_of_a_busy_circuit_and_few_need_the_next_ones_bases()
+{
+    let mut rig = with_a_circuit(400, 400);
+    let mut fetched = BTreeMap::new();
+    (0..8).for_each(|_| fetched.extend(prefetched(&mut rig)));
+    assert!(fetched.len() == 400 && fetched.values().all(|&keys| keys == 1), "{fetched:?}");
+
+    let shard = |chunk| Key { bytes: 1, ..key(100 + chunk) };
+    let chunks = (0..16).map(|chunk| vec![shard(chunk), key(chunk)]).collect();
+    let before = rig.scheduler.traffic().prefetched_bytes();
+    rig.scheduler.expect(&Keys { cut: key(0).digest, chunks });
+    (0..8).for_each(|_| _ = prefetched(&mut rig));
+    let bytes = rig.scheduler.traffic().prefetched_bytes() - before;
+    assert!(bytes % KEY_BYTES == 400 && bytes / KEY_BYTES < 100, "{bytes}");
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use shardproof_scheduler::{Command, MILLISECOND, SECOND, Tuning};
 
-use crate::rig::{Habit, Rig, STEPS};
+use crate::rig::{Habit, Rig, STEPS, address};
 
 fn work_of(rig: &mut Rig, scene: impl FnOnce(&mut Rig)) -> u64 {
     let before = rig.scheduler.work();
@@ -79,4 +79,24 @@ fn a_full_leader_lets_in_the_oldest_jobs_only_until_it_has_time_again() {
     assert_eq!(admitted(&mut rig), Vec::from_iter((0..32).map(Rig::run_id)));
     (0..12).for_each(|_| rig.scheduler.note_leader(false));
     assert_eq!(admitted(&mut rig), Vec::from_iter((32..60).map(Rig::run_id)));
+}
+
+#[test]
+fn a_large_shared_fleet_takes_a_straggler_back_soon_after_it_has_recovered() {
+    let (mut rig, mut batch) = (Rig::warm(Tuning::default(), 8, 40), 0);
+    let mut load = |rig: &mut Rig, seconds| {
+        for _ in 0..20 * seconds {
+            rig.submit(&format!("tenant-{}", batch % 16), batch);
+            rig.wait(50 * MILLISECOND);
+            batch += 1;
+        }
+    };
+    rig.hand(0).slowness = 20;
+    load(&mut rig, 4);
+    rig.hand(0).slowness = 1;
+    load(&mut rig, 5);
+    rig.sent.clear();
+    load(&mut rig, 2);
+    let shares = rig.shares(|sent| sent.barrier == 1);
+    assert!(shares.get(&address(0)) > Some(&2), "{shares:?}");
 }

@@ -204,3 +204,16 @@ fn spans_that_come_one_at_a_time_get_a_whole_share_of_a_flooded_fleet() {
     let (before, after) = (spans_by(2), spans_by(22));
     assert!((17..=23).contains(&(after - before)), "{before} spans, and then {after}");
 }
+
+#[test]
+fn a_large_job_passes_a_backlog_where_small_ones_do() {
+    let mut rig = Rig::warm(Tuning::default(), 2, 32);
+    for batch in 0..20 {
+        rig.submit("north", batch);
+        rig.wait(MILLISECOND);
+    }
+    rig.submit("south", 50).workload.steps.iter_mut().for_each(|step| step.estimate *= 3);
+    rig.finish();
+    let priority = |batch| rig.sent.iter().rfind(|sent| sent.batch == batch).unwrap().priority;
+    assert!(priority(50) < priority(19));
+}

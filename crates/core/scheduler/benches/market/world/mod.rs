@@ -47,6 +47,7 @@ const STORE_BYTES_PER_S: u64 = 7_000_000;
 const GAP: Time = 100 * MILLISECOND;
 const QUICKEST_MARK: Time = 20 * MILLISECOND;
 const FETCHES_AT_ONCE: usize = 3;
+const PREFETCHED_AT_ONCE: u64 = 4 << 20;
 const SLICE_BYTES: u64 = 1 << 20;
 /// One core then takes 0.36 s for a chunk, as was measured for `payments`.
 const STACKED_SPEED: f64 = 0.83;
@@ -550,8 +551,9 @@ impl World {
         }
         let machine = &mut self.machines[number];
         let asked = machine.queue.iter().map(|task| (&task.keys[..], FETCHES_AT_ONCE));
-        // A request's keys go together. Others go one at a time, on an idle link.
-        for (keys, most) in asked.chain(machine.prefetch.chunks(1).map(|key| (key, 1))) {
+        // A request's keys go together. Others go a few at a time, on an idle link.
+        let few = machine.prefetch.first().map_or(1, |it| PREFETCHED_AT_ONCE.div_ceil(it.bytes));
+        for (keys, most) in asked.chain(machine.prefetch.chunks(few as usize).map(|it| (it, 1))) {
             if machine.fetches >= most {
                 return;
             }
