@@ -224,6 +224,20 @@ fn prefetching_yields_to_assignments_and_is_answered_even_if_it_fails() {
     assert!(matches!(worker.settle()[..], [Report::Reply(_)]));
 }
 
+#[test]
+fn an_orders_small_keys_are_prefetched_together_and_hold_up_no_slice() {
+    let mut worker = worker(ROOMY);
+    worker.assign(&wires(0), 0);
+    worker.settle();
+    let keys = [1, 2].into_iter().flat_map(|chunk| digests(&wires(chunk))[..2].to_vec());
+    let sources = keys.map(|key| worker.store.source(key)).collect();
+    worker.order(Order::Prefetch { sources });
+    assert_eq!(worker.fetches.len(), 4);
+    worker.assign(&of_another_tenant(wires(0)), 0);
+    assert!(matches!(worker.fetches.back(), Some((Item::Slice(..), _))));
+    assert_eq!(worker.settle().iter().filter(|report| **report == Report::Prefetched).count(), 1);
+}
+
 fn of_another_tenant(mut request: Request) -> Request {
     (request.job.tenant, request.job.run) = ("eve".into(), shardproof_protocol::Id([2; 16]));
     request
