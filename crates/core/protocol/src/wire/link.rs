@@ -35,3 +35,12 @@ impl fmt::Display for RangeLink<'_> {
         write!(f, "{}#{}-{}+{}", self.url, self.range.start, self.range.end, self.skip)
     }
 }
+
+/// A source's URL, which may be empty, and its voucher. With both, it is written as `URL#VOUCHER`.
+pub fn split_voucher(key: &str) -> (&str, Option<&str>) {
+    match key.split_once('#') {
+        _ if key.starts_with(super::VOUCHER_PREFIX) => ("", Some(key)),
+        Some((url, rest)) if rest.starts_with(super::VOUCHER_PREFIX) => (url, Some(rest)),
+        _ => (key, None),
+    }
+}

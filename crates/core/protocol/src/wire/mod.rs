@@ -10,7 +10,7 @@ use shardproof_digest::Digest;
 use tonic::Status;
 use tonic::metadata::{MetadataMap, MetadataValue};
 
-pub use self::link::RangeLink;
+pub use self::link::{RangeLink, split_voucher};
 use crate::{Binding, Id, Incompatible, Login, VERSION_HEADER, WORKER_PROTOCOL};
 
 /// Generated from `proto/gateway.proto`.

@@ -3,7 +3,7 @@
 //! No label names a worker, and only so many name tenants, so the number of series has a bound. With
 //! several cells, each series has the label `cell`.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::atomic::Ordering::Relaxed, time::Duration};
 
 use axum::{Router, extract::State, routing::get};
 use futures::future::join_all;
@@ -81,6 +81,7 @@ async fn cell(node: &Node) -> Families {
     };
     let seen = timeout(PATIENCE, seen).await.ok().and_then(|seen| seen.ok());
     let mut page = bucket(node.blobs())?;
+    page.extend(served(node)?);
     page.extend(single("leader", "Whether this coordinator leads.", seen.is_some().into())?);
     if let Some((all, workers, capacity, time, backlogs)) = seen {
         page.extend(tenants(backlogs)?);
@@ -155,6 +156,15 @@ fn bucket(blobs: &Blobs) -> Families {
         bytes.with_label_values(&[&folder]).inc_by(usage.bytes);
     }
     Ok(with_series(&[&requests, &bytes]))
+}
+
+fn served(node: &Node) -> Families {
+    let help = "Keys and slices that workers have fetched from this coordinator.";
+    let bytes = IntCounterVec::new(named("served_bytes_total", help), &["as"])?;
+    for (role, count) in ["standby", "leader"].into_iter().zip(&node.vitals.served_bytes) {
+        bytes.with_label_values(&[role]).inc_by(count.load(Relaxed));
+    }
+    Ok(bytes.collect())
 }
 
 /// The encoder refuses a family that has none.

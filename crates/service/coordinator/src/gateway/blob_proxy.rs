@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::Write;
 use std::os::unix::fs::FileExt;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
@@ -38,12 +39,15 @@ pub(super) struct BlobProxy {
     /// Temporary files of blobs that have none on this machine, while any transfer reads them.
     spilled: Arc<Mutex<BTreeMap<Digest, Weak<File>>>>,
     checked: Arc<Mutex<BTreeMap<Digest, Instant>>>,
+    /// The bytes that it has sent: against vouchers, and to its own sessions.
+    pub served: Arc<[AtomicU64; 2]>,
 }
 
 impl BlobProxy {
     pub fn new(blobs: Blobs, key_blobs: Blobs) -> Self {
         let budget = Limit::new(BUDGET_BYTES);
-        Self { blobs, key_blobs, budget, spilled: Arc::default(), checked: Arc::default() }
+        let (spilled, checked, served) = Default::default();
+        Self { blobs, key_blobs, budget, spilled, checked, served }
     }
 
     pub fn start(&self, grant: Grant) -> mpsc::Receiver<Outgoing> {
@@ -61,7 +65,11 @@ impl BlobProxy {
                 tracing::warn!("cannot read a worker's input: {error:#}");
                 let _ =
                     out.send(Err(Status::unavailable("the blob store could not supply it"))).await;
-            } else if grant.is_last_resort && !grant.is_slice {
+                return;
+            }
+            blob_proxy.served[usize::from(grant.is_last_resort)]
+                .fetch_add(grant.source.bytes, Relaxed);
+            if grant.is_last_resort && !grant.is_slice {
                 drop(out);
                 blob_proxy.mend(&grant.source).await;
             }

@@ -3,8 +3,7 @@
 //! A slice that is in this coordinator's memory travels inside the order, and costs no round trip.
 //! Any other input gets a URL of the blob store, if that limits its uses, and otherwise a voucher for
 //! the other coordinators. With neither, or if that fails, the worker asks us. So it does for an input
-//! that it was thought to have. While the bucket is strained keys get no URL, since a coordinator
-//! reads each only once.
+//! that it was thought to have. Keys may get both, or no URL: see [`KeysFrom`].
 
 use std::time::Duration;
 
@@ -22,6 +21,18 @@ const URL_LIFE: Duration = Duration::from_secs(120);
 /// Later orders wait behind these bytes.
 const ENCLOSED_BYTES: u64 = MAX_MESSAGE_BYTES as u64 / 2;
 
+/// Where workers should get keys, if the bucket has URLs for them. A coordinator reads each from the
+/// bucket once, and its disk is then far cheaper.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum KeysFrom {
+    /// With one cell, the other coordinators are idle. If none answers, the bucket is asked.
+    Standbys,
+    /// With several they lead, and their orders must not queue behind keys.
+    Bucket,
+    /// The bucket is strained.
+    Coordinators,
+}
+
 /// The order as the worker may see it. `is_new` says of each source whether this session is told
 /// of it for the first time.
 pub(super) fn message(
@@ -29,7 +40,7 @@ pub(super) fn message(
     worker: Address,
     mut order: Order,
     is_new: &[bool],
-    spares_bucket: bool,
+    keys_from: KeysFrom,
 ) -> pb::ToWorker {
     let mut enclosed = Vec::new();
     let sources = match &mut order {
@@ -45,7 +56,7 @@ pub(super) fn message(
         };
         enclosed = sources.iter().zip(is_new).map(enclose).collect();
         let named = sources.chunk_by_mut(are_neighbours).filter(|it| !it[0].key.is_empty());
-        named.for_each(|sources| link(endpoint, worker, sources, spares_bucket));
+        named.for_each(|sources| link(endpoint, worker, sources, keys_from));
     }
     pb::ToWorker::from(order).enclosing(enclosed)
 }
@@ -65,7 +76,7 @@ fn link(
     CellEndpoint { blobs, vouchers, .. }: &CellEndpoint,
     worker: Address,
     sources: &mut [Source],
-    spares_bucket: bool,
+    keys_from: KeysFrom,
 ) {
     let (blob, first) = split_key(&sources[0].key);
     let (_, last) = split_key(&sources[sources.len() - 1].key);
@@ -76,17 +87,18 @@ fn link(
         return sources.iter_mut().for_each(|source| source.key.clear());
     }
     let sign = || blobs.presign_rationed_get(&key, URL_LIFE).now_or_never().flatten();
-    let url = if spares_bucket && span.is_none() { None } else { sign() };
+    let url = if keys_from == KeysFrom::Coordinators && span.is_none() { None } else { sign() };
     for source in sources {
+        let voucher = || vouchers.as_ref().map(|it| it.sign(worker, source, unix_seconds()));
         source.key = match (&url, span.clone().zip(split_key(&source.key).1)) {
             (Some(url), Some((range, own))) => {
                 RangeLink { url, skip: own.start - range.start, range }.to_string()
             }
+            (Some(url), None) if keys_from == KeysFrom::Standbys => {
+                voucher().map_or_else(|| url.clone(), |voucher| format!("{url}#{voucher}"))
+            }
             (Some(url), None) => url.clone(),
-            (None, _) => vouchers
-                .as_ref()
-                .map(|it| it.sign(worker, source, unix_seconds()))
-                .unwrap_or_default(),
+            (None, _) => voucher().unwrap_or_default(),
         };
     }
 }

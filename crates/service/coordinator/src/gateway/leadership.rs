@@ -57,8 +57,12 @@ pub async fn serve(
 
 /// Does the gateway's part in one cell.
 async fn follow(shared: &Shared, cells: &Cells, node: &Node, announce: Announce) -> Infallible {
+    let served = shared.endpoints.borrow()[node.cell() as usize].blob_proxy.served.clone();
     let count_workers = async {
         loop {
+            for (shown, count) in node.vitals.served_bytes.iter().zip(&*served) {
+                shown.store(count.load(Relaxed), Relaxed);
+            }
             node.vitals
                 .workers
                 .store(cells.count_welcome(shared.limiter.members(SILENCE)), Relaxed);

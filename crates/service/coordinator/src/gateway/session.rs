@@ -14,6 +14,7 @@ use shardproof_protocol::{Address, Admitted, NotAdmitted, Order, Report};
 use tokio::{sync::mpsc, time::Instant};
 use tonic::{Status, Streaming};
 
+use super::delivery::KeysFrom;
 use super::{
     CellEndpoint, LeaderHandle, LeaderHandles, Shared, delivery, rate_limiter::RateLimiter,
 };
@@ -201,7 +202,7 @@ impl Session {
         self.outbox.send(Ok(welcome)).await.map_err(|_| left())?;
         let first = tokio::time::timeout(HELLO_TIMEOUT, self.first_message()).await;
         let mut first = first.map_err(|_| Status::deadline_exceeded("no hello came"))??;
-        let Self { worker, pass, rate_limiter, inbound, outbox, .. } = self;
+        let Self { shared, worker, pass, rate_limiter, inbound, outbox, .. } = self;
         let (shown, hello) = (first.mark().cloned().unwrap_or_default(), first.into_hello()?);
         let heard = term.hear(*worker, &shown).await;
         heard.map_err(|error| Status::unavailable(error.message))?;
@@ -227,8 +228,12 @@ impl Session {
                 let last = matches!(order, Order::Dismiss { .. });
                 rate_limiter.ordered(&order);
                 let is_new = grants.apply(&order);
-                let message =
-                    delivery::message(endpoint, *worker, order, &is_new, term.spares_bucket());
+                let keys_from = match shared.endpoints.borrow().len() {
+                    _ if term.spares_bucket() => KeysFrom::Coordinators,
+                    1 => KeysFrom::Standbys,
+                    _ => KeysFrom::Bucket,
+                };
+                let message = delivery::message(endpoint, *worker, order, &is_new, keys_from);
                 if let Some(pb::to_worker::Kind::Assign(assign)) = &message.kind {
                     *last_asked() = Some(Digest::of(&assign.request));
                 }

@@ -30,6 +30,8 @@ pub struct Vitals {
     is_bucket_vetted: AtomicBool,
     /// How many its gateway hears.
     pub workers: AtomicUsize,
+    /// The bytes of inputs that its gateway has sent: against vouchers, and to its own sessions.
+    pub served_bytes: [AtomicU64; 2],
     /// How many this coordinator leads.
     pub(crate) cells_led: AtomicUsize,
     /// It leads, has jobs, and is late for want of CPU.

@@ -73,6 +73,55 @@ async fn the_leader_supplies_what_a_silent_an_empty_or_a_foreign_standby_does_no
     patiently(async { _ = tokio::join!(with(1, Some(url)), with(1, None), with(2, None)) }).await;
 }
 
+/// The leader's own store is empty.
+#[tokio::test]
+async fn what_one_standby_does_not_supply_comes_from_another() {
+    let with = async |is_first_empty| {
+        let site = Site::new();
+        let [leader, empty] = [(); 2].map(|()| member(&site, Blobs::in_memory(), 1));
+        let full = member(&site, filled(Blobs::in_memory()).await, 1);
+        let all = if is_first_empty { [&leader, &empty, &full] } else { [&leader, &full, &empty] };
+        let (mut joins, _worker) = (leader.lead(1), site.worker(&all));
+        joins.recv().await.unwrap().expect_truth(&wires(0)).await;
+    };
+    patiently(async { _ = tokio::join!(with(true), with(false)) }).await;
+}
+
+/// Garage has every input, and the leader's cache none.
+#[tokio::test]
+async fn keys_come_from_a_standby_and_from_garage_only_if_that_fails() {
+    patiently(async {
+        let site = Site::new();
+        let server = Lone::garage(site.dir.path()).await.unwrap();
+        let stores = Lone::config(site.dir.path(), "unused", &server.address);
+        let garage = filled(stores.open().await.unwrap().1).await;
+        let mut order = STORE.assign(&wires(0), 0);
+        let Order::Assign { sources, .. } = &mut order else { unreachable!() };
+        garage.put("pack", STORE.0[&sources[2].digest].clone()).await.unwrap();
+        sources[2].key = part_key("pack", 0..sources[2].bytes);
+        for (secret, keys_read) in [(1, 2), (2, 0)] {
+            let site = Site::new();
+            let member = |keys, secret| {
+                Coordinator::in_group(site.open_admission(), garage.clone(), keys, Some(secret))
+            };
+            let cache = site.dir.path().join("cache");
+            let standby = member(garage.through_cache(&cache, 1 << 30).unwrap(), [secret; 32]);
+            let leader = member(Blobs::in_memory(), [1; 32]);
+            let (mut joins, _worker) = (leader.lead(1), site.worker(&[&leader, &standby]));
+            let mut session = joins.recv().await.unwrap();
+            // On a busy machine the worker may find its sources too slow, and hand the request back.
+            loop {
+                session.orders.send(order.clone()).await.unwrap();
+                if let Report::Reply(_) = session.report().await.unwrap() {
+                    break;
+                }
+            }
+            assert_eq!(cache.read_dir().unwrap().count(), keys_read);
+        }
+    })
+    .await;
+}
+
 #[tokio::test]
 async fn a_voucher_gives_one_input_to_one_worker_twice() {
     patiently(async {

@@ -1,6 +1,6 @@
 //! Fetching inputs from the coordinators that do not lead, so that the leader's link stays free.
 //!
-//! An input's digest decides which standby is asked. So each standby reads only its share of the keys
+//! An input's digest decides which standby is asked first. So each standby reads only its share of the keys
 //! from the bucket, and keeps only those on its disk.
 
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering::Relaxed};
@@ -44,32 +44,43 @@ impl Standbys {
         Self { all: dialers.into_iter().map(standby).collect(), last_leader: usize::MAX.into() }
     }
 
-    /// `source` must have a voucher. With `None`, the leader should be asked.
+    /// `source` must have a voucher. `None` if no standby supplies it.
     pub async fn read(&self, source: &Source, leader: &Arc<Dialer>) -> Option<Bytes> {
         let leader = self.all.iter().position(|it| Arc::ptr_eq(&it.relay.dialer, leader))?;
         let former = self.last_leader.swap(leader, Relaxed);
         // A leader is usually replaced because it has stopped answering.
         self.all.get(former).filter(|_| former != leader).into_iter().for_each(Standby::rest);
-        let usable = (0..self.all.len())
-            .filter(|&at| at != leader && !self.all[at].is_resting.load(Relaxed));
-        let rank = |at: &usize| Digest::of(&[&source.digest.0[..], &at.to_le_bytes()].concat());
-        let standby = &self.all[usable.max_by_key(rank)?];
-        match standby.relay.redeem(source).await {
-            Ok(bytes) => {
-                standby.rests.store(0, Relaxed);
-                Some(bytes)
-            }
-            Err(error) => {
-                let coordinator = &standby.relay.dialer.url;
-                tracing::warn!(%coordinator, "cannot fetch from a standby: {error:#}");
-                standby.rest();
-                None
+        let mut others = Vec::from_iter((0..self.all.len()).filter(|&at| at != leader));
+        others.sort_by_cached_key(|at| {
+            Digest::of(&[&source.digest.0[..], &at.to_le_bytes()].concat())
+        });
+        for standby in others.into_iter().rev().map(|at| &self.all[at]) {
+            if !standby.is_resting.load(Relaxed)
+                && let Some(bytes) = standby.read(source).await
+            {
+                return Some(bytes);
             }
         }
+        None
     }
 }
 
 impl Standby {
+    async fn read(self: &Arc<Self>, source: &Source) -> Option<Bytes> {
+        match self.relay.redeem(source).await {
+            Ok(bytes) => {
+                self.rests.store(0, Relaxed);
+                Some(bytes)
+            }
+            Err(error) => {
+                let coordinator = &self.relay.dialer.url;
+                tracing::warn!(%coordinator, "cannot fetch from a standby: {error:#}");
+                self.rest();
+                None
+            }
+        }
+    }
+
     /// It is asked for nothing until it has rested, and has then completed a handshake.
     fn rest(self: &Arc<Self>) {
         if !self.is_resting.swap(true, Relaxed) {
