@@ -74,16 +74,11 @@ fn the_targets_fleet_without_ifma_proves_most_batches_in_time_and_fetches_few_ke
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_full_fleet_that_keeps_failing_meets_a_target_for_99_jobs_in_100() {
     for seed in 0..4 {
         let (scene, Tally { latencies, .. }) = play("targets-faults", seed);
         let late = latencies.iter().filter(|&&it| Some(it) > scene.target).count();
         assert!(latencies.len() > 300);
-        assert!(
-            100 * late <= latencies.len(),
-            "known issue: {late} of {} are late",
-            latencies.len()
-        );
+        assert!(100 * late <= latencies.len(), "{late} of {} are late", latencies.len());
     }
 }
