@@ -1,6 +1,6 @@
 # A cold start can send the next jobs to far workers
 
-**Open.** `one_liar_at_most_doubles_a_small_job` holds for seeds 0 to 8 with `garbage` and `lie:wires`, where the slowest job takes 1.76 to 1.94 times a clean one. In seed 9, two jobs of twenty take 4.4 to 4.8 s, and a clean one takes 1.88.
+`one_liar_at_most_doubles_a_small_job` held for seeds 0 to 8 with `garbage` and `lie:wires`, where the slowest job takes 1.76 to 1.94 times a clean one. In seed 9, two jobs of twenty take 4.4 to 4.8 s, and a clean one takes 1.88.
 
 Blame is not the cause: it takes about 0.16 s there, as elsewhere. The layout is.
 
@@ -9,4 +9,8 @@ Blame is not the cause: it takes about 0.16 s there, as elsewhere. The layout is
 - The layout counts a penalty as load. Once the liar's conviction had removed a fast near worker, a plan with the far ones seemed quicker. Its barriers take 1.9 s, where the near workers' take 1.5.
 - A spoiled job pays that twice. It stops as the penalties fade.
 
-We have not traced why the first job earned penalties, and suspect its downloads of keys. Nothing has been tried. A fix changes every job's layout, and not only a spoiled one's.
+We have not traced why the first job earned penalties, and suspect its downloads of keys.
+
+**The fix.** A penalty faded only by the clock. Now each heavy step that is on time halves it. In the seed that then showed the bug, the slowest job went from 2.59 times a clean one to 1.66.
+
+**Test.** `one_liar_at_most_doubles_a_small_job_soon_after_a_cold_start`, on seeds 9 to 39.

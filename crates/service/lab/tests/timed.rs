@@ -129,13 +129,12 @@ fn one_liar_at_most_doubles_a_small_job() {
     }
 }
 
-/// About one seed in ten misses. See journal/bugs/cold-start-sends-jobs-far.md.
+/// See journal/bugs/cold-start-sends-jobs-far.md.
 #[test]
-#[should_panic(expected = "known issue")]
 fn one_liar_at_most_doubles_a_small_job_soon_after_a_cold_start() {
     for seed in 9..40 {
         let figures = figures(Scenario::Cheater, &format!("{SMALL} --seed {seed}"));
-        assert!(slowest(&figures) <= 2.0 * figures.clean_latency_s, "known issue: {figures:?}");
+        assert!(slowest(&figures) <= 2.0 * figures.clean_latency_s, "seed {seed}: {figures:?}");
     }
 }
 

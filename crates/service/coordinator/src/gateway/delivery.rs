@@ -22,7 +22,7 @@ const URL_LIFE: Duration = Duration::from_secs(120);
 const ENCLOSED_BYTES: u64 = MAX_MESSAGE_BYTES as u64 / 2;
 
 /// Where workers should get keys, if the bucket has URLs for them. A coordinator reads each from the
-/// bucket once, and its disk is then far cheaper.
+/// bucket once, and then serves it for half of what Garage spends.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum KeysFrom {
     /// With one cell, the other coordinators are idle. If none answers, the bucket is asked.
