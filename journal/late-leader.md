@@ -55,6 +55,25 @@ These have a core thread three times as slow, which can make about 15.5 jobs a s
 
 We chose the signal by reasoning, and tried no other. A wait alone would close the window on a leader that is frozen half of the time, or whose stores are far, where fewer jobs only lower the rate. The model has no other threads, so **the rule for the process's cores has only a unit test.** The window counts jobs and not their sizes, and memory is bounded only by the older limits on chunks.
 
+### On real processes
+
+**The aim of 0.9 of the peak at twice the load is missed.** The coordinators had two cores, of which neighbours left them about 1.1, at load averages of 75 to 130. There were 500 taped workers and 32 tenants.
+
+```
+shardproof-lab taped --scenario market --workers 500 --tenants 32 --coordinator-flags=--expected-workers=1000 \
+    --cpus 0-1:14-21:22-31 --jobs 450 --rate 6.4     # or --jobs 220 --in-flight 36
+```
+
+| | proofs a second | the leader's peak, MiB |
+|---|---:|---:|
+| 36 jobs in flight | 3.2 | 893 |
+| 6.4 offered, two runs that we stopped after 190 and 85 s | about 2 | 1,901 and 1,582 |
+
+In the first of those the leader changed twice, and `/metrics` mostly took over 2 s. The core thread was a third busy, and the profile was flat. We see two causes, and tested neither.
+
+- The window holds runs back, and not uploads. About four batches a second were still acknowledged, on the same cores.
+- The leader never counted as full by its cores, since it got only half of them. Its calls waited 40 to 160 ms.
+
 ## What failed
 
 - **Slack from the 88th percentile of lateness** gained as much. But an eighth of the workers could then have put off every hedge by a second, and escaped their penalties. The median needs half of them.
