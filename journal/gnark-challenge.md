@@ -27,7 +27,7 @@ Wires older than `X` are *free*. So is a newer one that first appears in a const
 3. One with no such term **asserts** that `A·B − C` is zero.
 4. Anything else is refused.
 
-So each bound wire is a polynomial in `X` plus a sum of fractions with constant weights. The polynomial's coefficients are sums of free wires. Where two such sums are multiplied, a new wire is defined as their product. A fraction may be multiplied only by a constant.
+So each bound wire is a polynomial in `X` plus a sum of fractions with constant weights. The polynomial's coefficients are sums of free wires. Where two such sums are multiplied, a new wire is defined as their product. [Long products](#products-at-points) take a shorter way. A fraction may be multiplied only by a constant.
 
 An assertion becomes an equation for each coefficient, and a lookup for its fractions. Each fraction is a *read* `w/(X^k − v)`, or an *entry* `f·m/(X^k − e)`, where `w`, `f` and `e` are constants and `m` is a wire, its *count*.
 
@@ -79,6 +79,50 @@ A definition is solved numerically. An assertion must miss by exactly `Σ x^d·(
 The trial proposed a check on a witness. That needs a witness at `register`, and says nothing of the witnesses that are not honest. The tests do it as well, on drawn systems.
 
 Values are kept as numerator and denominator, since an inversion for each read would cost more than the rest of the check.
+
+## Rules that save rows
+
+These came after [the review](reviews/gnark.md). [gnark-rows](gnark-rows.md#fewer-rows) has what each gains.
+
+### Products at points
+
+Polynomials of limbs are not multiplied until their sum is needed. The sum `Σ kᵢ·Pᵢ·Qᵢ` may then go by the method of Toom and Cook: new wires for `Pᵢ(t)`, `Qᵢ(t)`, their products and the sum at each of a few points `t`, and Lagrange's polynomials to get back to coefficients.
+
+**The claim needs no change.** Every new wire is still *defined* as a product of sums of older free wires, and the equations are still the assertion's coefficients. Only the way to write a coefficient differs. With the definitions put in, it is the same polynomial in the file's wires, since a polynomial of degree below `n` is fixed by its values at `n` points. The points are constants, and no challenge.
+The check knows nothing of points. It works out the new wires and compares both sides at a random `X`, as before.
+
+### Tables
+
+The claim uses one fact of a lookup: each read `R` is an entry of its table `T`. So the rows may require anything that implies it. Each read has at most two *cells*, a wire and a table of the rows.
+
+| the rows require | why `R ∈ T` | why an honest witness passes |
+|---|---|---|
+| `v ∈ T`, where `v` is `R` or is defined as `R` | At once | At once |
+| `w ∈ S`, where `S = {e ∈ T : α·e + β ∈ T}` | For `R = w`, as `S ⊆ T`. For `R = α·w + β`, by the definition of `S`. | It is used only if this lookup reads both `w` and `α·w + β`. Without that, `w = 1/4` could be honest for the read `4w`. |
+| `a ∈ A` and `b ∈ B`, where `b` is defined as `R − a` | Every sum of an entry of `A` and one of `B` is an entry of `T`. | Every entry of `T` is such a sum, and the tenant looks `a` up. |
+
+`a` is the first new wire that nothing defines. A prover may choose it freely, and the argument holds for any choice. It is in no constraint of the file.
+The halves are guessed from the order in which gnark writes a table of two bytes, and then `T[i] = A[low bits of i] + B[the others]` is tested for every `i`. That gives both inclusions. A table with carries fails it, and stays whole.
+
+**The check** does not know these three cases. At its random point it confirms that a read is `α·(the sum of its cells' wires) + β`, with `a` drawn like any free wire. It then goes through every choice of the cells' entries, and requires an entry of `T`. It takes the wires and entries from the very lists that the conversion gets.
+
+### Order, and sums that repeat
+
+The order of constraints decides only which share a window. `differences` is a pass of the quintic conversion. Its one move is to add a multiple of one equation to another, which [that conversion's check](../docs/quintic.md#the-check) follows.
+
+### What was tried against them
+
+Four gadgets were added to the drawn systems, one for each new way to multiply or to read. A test confirms that each takes its shortcut.
+
+| | result |
+|---|---|
+| 600 drawn systems with a planted witness. A planted short limb passes one of its two reads. | All are rejected by the importer, and by the rows alone. |
+| Every value from 0 to 69 in a split table of 16 entries, with every `a` from −70 to 69 | The rows pass exactly the entries. |
+| The forger of every cell, on 15,000 damaged systems with tables that split or narrow, or nearly do | All 8,648 forgeries were true statements. 1,218 had a split table, and 847 a narrowed one. The test keeps 1,000 systems. |
+| The null space of the rows' Jacobian against the reduced system's, and their reads and tables | No larger, for 300 drawn systems and six of gnark's. With one equation dropped, it noticed 82 of the 300. |
+| Six faults, planted one at a time with the import's check off: halves that are not tested, a half that is not read, a narrow table that is too wide, the whole table in its place, a point too few, a wrong factor in `differences` | Each fails at least four tests, and at least three that pin no digest. |
+
+The forger of every cell fills rows one at a time, so it does not reach products at points. Those have the check, the planted witnesses and Noir's forger.
 
 ## Linear time and memory
 
