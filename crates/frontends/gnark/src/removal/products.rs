@@ -63,8 +63,6 @@ pub struct Multiplier<'a> {
     pub source: u32,
     /// The wire of each sum that has one. A polynomial is often in several products.
     names: HashMap<Vec<Term>, u32>,
-    /// The wire of each product of two wires.
-    shared: HashMap<[u32; 2], u32>,
     plans: HashMap<Shape, Plan>,
     inverses: HashMap<Fr, Fr>,
     /// By the number of points.
@@ -73,8 +71,8 @@ pub struct Multiplier<'a> {
 
 impl<'a> Multiplier<'a> {
     pub fn new(reduced: Reduced<'a>, budget: Budget) -> Self {
-        let (names, shared, plans, inverses, bases) = Default::default();
-        Self { reduced, budget, source: 0, names, shared, plans, inverses, bases }
+        let (names, plans, inverses, bases) = Default::default();
+        Self { reduced, budget, source: 0, names, plans, inverses, bases }
     }
 
     /// Of a coefficient, which is not zero. A file has few, and an inversion is slow.
@@ -93,15 +91,6 @@ impl<'a> Multiplier<'a> {
         match (a.terms.is_empty(), b.terms.is_empty()) {
             (true, _) => terms.extend(b.times(weight * a.constant)),
             (_, true) => terms.extend(a.times(weight * b.constant)),
-            _ if [a, b].iter().all(|it| it.terms.len() == 1 && it.constant == Fr::ZERO) => {
-                let ((x, j), (y, k)) = (a.terms[0], b.terms[0]);
-                let [a, b] = [x, y].map(|wire| Combination::of(vec![(wire, Fr::ONE)]));
-                let wire = match self.shared.entry([x.min(y), x.max(y)]) {
-                    Entry::Occupied(known) => *known.get(),
-                    Entry::Vacant(new) => *new.insert(self.reduced.product(self.source, &a, &b)?),
-                };
-                terms.push((wire, weight * j * k));
-            }
             _ => terms.push((self.reduced.product(self.source, a, b)?, weight)),
         }
         Ok(())
