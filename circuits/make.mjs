@@ -64,7 +64,7 @@ const decimal = (_, value) => (typeof value === "bigint" ? value.toString() : va
 ["inputs", "witnesses"].forEach((part) => mkdirSync(join(draft, part)));
 for (const [batch, input] of inputs.entries()) {
   const stem = String(batch).padStart(4, "0");
-  writeFileSync(join(draft, "inputs", `${stem}.json`), JSON.stringify(input, decimal));
+  writeFileSync(join(draft, "inputs", `${stem}.json`), JSON.stringify(options.serial ? { serial: batch, ...input } : input, decimal));
   if (!options.serial) writeFileSync(join(draft, "witnesses", `${stem}.wtns`), await calculator.calculateWTNSBin(input));
 }
 renameSync(draft, folder);
