@@ -3,10 +3,11 @@
 //!
 //! Wires are stored in the order in which they are set, so writing goes through memory once.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::mpsc::{Receiver, sync_channel};
+use std::sync::{Arc, Mutex, OnceLock};
 
 use ark_bn254::Fr;
-use ark_ff::BigInt;
+use ark_ff::{BigInt, Field};
 use shardproof_kernels::{MAX_LANES, prefetch};
 
 use crate::Witness;
@@ -14,6 +15,10 @@ use crate::Witness;
 /// Marks a place among the long values.
 const LONG: u32 = 1 << 31;
 const LINE_BYTES: usize = 64;
+/// Long values lie in blocks of so many wires, which is up to 2 MiB.
+const BLOCK_WIRES: usize = 1 << 12;
+/// A thread prepares so many blocks ahead, once as many are full.
+const BLOCKS_AHEAD: usize = 4;
 
 /// The values of up to [`MAX_LANES`] witnesses, each in one *lane*. A wire that was not set is zero.
 pub struct Interleaved {
@@ -22,7 +27,10 @@ pub struct Interleaved {
     places: Vec<u32>,
     short: Vec<u32>,
     /// As they are [held](crate::held_as), so each is below the modulus.
-    long: Vec<Fr>,
+    long: Vec<Vec<Fr>>,
+    long_wires: usize,
+    /// While wires are set. Nobody locks it.
+    prepared: Option<Mutex<Receiver<Vec<Fr>>>>,
 }
 
 /// One wire's value in each lane.
@@ -45,10 +53,10 @@ impl Interleaved {
     pub fn new(lanes: usize, wires: u32) -> Self {
         assert!((1..=MAX_LANES).contains(&lanes) && wires < LONG);
         // Room that stays unused takes no memory.
-        let room = lanes * (wires as usize + 1);
-        let (mut short, long) = (Vec::with_capacity(room), Vec::with_capacity(room));
+        let mut short = Vec::with_capacity(lanes * (wires as usize + 1));
         short.resize(lanes, 0);
-        Self { lanes, places: vec![0; wires as usize], short, long }
+        let (places, long) = (vec![0; wires as usize], Vec::new());
+        Self { lanes, places, short, long, long_wires: 0, prepared: None }
     }
 
     /// Values beyond its lanes are ignored.
@@ -65,18 +73,40 @@ impl Interleaved {
         if values[..self.lanes].iter().all(is_short) {
             return self.set_short(wire, &values.map(|it| it.0.0[0] as u32));
         }
-        self.places[wire as usize] = LONG | (self.long.len() / self.lanes) as u32;
-        self.long.extend_from_slice(&values[..self.lanes]);
+        if self.long_wires.is_multiple_of(BLOCK_WIRES) {
+            self.add_block();
+        }
+        self.places[wire as usize] = LONG | self.long_wires as u32;
+        self.long[self.long_wires / BLOCK_WIRES].extend_from_slice(&values[..self.lanes]);
+        self.long_wires += 1;
+    }
+
+    /// The system takes as long to map fresh pages as a tape takes to fill them. So another thread
+    /// touches them first, if it finds a core. Nobody waits for it.
+    #[inline(never)]
+    fn add_block(&mut self) {
+        let room = self.lanes * BLOCK_WIRES;
+        if self.long.len() == BLOCKS_AHEAD {
+            let (ready, prepared) = sync_channel(BLOCKS_AHEAD);
+            let prepare = move || while ready.send(vec![Fr::ONE; room]).is_ok() {};
+            self.prepared =
+                std::thread::Builder::new().spawn(prepare).ok().and(Some(prepared.into()));
+        }
+        let prepared = self.prepared.as_mut().and_then(|it| it.get_mut().ok()?.try_recv().ok());
+        let mut block = prepared.unwrap_or_else(|| Vec::with_capacity(room));
+        block.clear();
+        self.long.push(block);
     }
 
     /// The witness in each lane that is `kept`, if it begins with the constant 1. The memory of
     /// the other lanes is freed.
     pub fn into_witnesses(mut self, kept: impl Fn(usize) -> bool) -> Vec<Option<Witness>> {
+        self.prepared = None;
         let is_one = |lane| self.held(0, lane).is_some_and(|it| it.0 == BigInt::one());
         let kept = Vec::from_iter((0..self.lanes).map(|lane| kept(lane) && is_one(lane)));
         if kept.contains(&false) {
             keep(&mut self.short, &kept);
-            keep(&mut self.long, &kept);
+            self.long.iter_mut().for_each(|block| keep(block, &kept));
             self.lanes = kept.iter().filter(|&&it| it).count();
         }
         let (all, mut numbers) = (Arc::new(self), 0..);
@@ -92,10 +122,10 @@ impl Interleaved {
     #[inline(always)]
     pub(crate) fn wire(&self, wire: u32) -> Option<Wire<'_>> {
         let place = *self.places.get(wire as usize)?;
-        let start = (place & !LONG) as usize * self.lanes;
+        let (at, lanes) = ((place & !LONG) as usize, self.lanes);
         Some(match place & LONG {
-            0 => Wire::Short(&self.short[start..][..self.lanes]),
-            _ => Wire::Long(&self.long[start..][..self.lanes]),
+            0 => Wire::Short(&self.short[at * lanes..][..lanes]),
+            _ => Wire::Long(&self.long[at / BLOCK_WIRES][at % BLOCK_WIRES * lanes..][..lanes]),
         })
     }
 
@@ -137,5 +167,31 @@ impl Lane {
 
     pub fn words(&self) -> &[[u8; 32]] {
         self.words.get_or_init(|| (0..self.all.wires()).filter_map(|it| self.word(it)).collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_kept_lane_has_its_values_over_many_blocks() {
+        let wires = (8 * BLOCKS_AHEAD * BLOCK_WIRES) as u32;
+        let number = |wire: u32, lane: usize| match wire % 3 {
+            0 => 1 + u128::from(wire) * lane as u128,
+            _ => u128::from(wire) << (20 * lane),
+        };
+        let mut all = Interleaved::new(4, wires);
+        for wire in (0..wires).rev() {
+            let held = |lane: usize| {
+                crate::held_as(&crate::circom::scalar_to_bytes(number(wire, lane % 4).into()))
+            };
+            all.set(wire, &std::array::from_fn(|lane| held(lane).unwrap()));
+        }
+        for (lane, witness) in all.into_witnesses(|lane| lane != 1).into_iter().enumerate() {
+            let expected = Vec::from_iter((1..wires).map(|wire| Fr::from(number(wire, lane))));
+            let expected = (lane != 1).then(|| Witness::from_values(&expected).to_bytes());
+            assert!(witness.map(|it| it.to_bytes()) == expected, "lane {lane}");
+        }
     }
 }
