@@ -30,6 +30,7 @@ Several cite `scripts/figures`, which was last in adb0a20.
 | [proof-system](proof-system.md) | What is taken from Cirrus and HyperPianist, what differs, and which of their faults are excluded? |
 | [relation](relation.md) | How do one prover and three verifiers take any gates, lookups and several witnesses, and what does that cost? |
 | [stacked-witnesses](stacked-witnesses.md) | How do thousands of witnesses share one small key and one proof? |
+| [width](width.md) | How does a span trade gas for the workers' CPU, with no new kind of key? |
 | [verifiers](verifiers.md) | How do we know that three verifiers can say no, and what do they cost in time and gas? |
 | [verifier-gas](verifier-gas.md) | Where does the contract's gas go, and what saved some? |
 | [ceremony](ceremony.md) | How can strangers make a setup for multilinear KZG, and check it? |
@@ -63,6 +64,7 @@ Several cite `scripts/figures`, which was last in adb0a20.
 | [workers-cpu](workers-cpu.md) | What is left to gain on a stacked chunk without IFMA, and what do ten barriers cost? |
 | [lean-workers](lean-workers.md) | What does a worker spend beyond the chunk function? |
 | [witnesses-abreast](witnesses-abreast.md) | How are a batch's witnesses sliced together? |
+| [interleaved-witnesses](interleaved-witnesses.md) | How do a tape's values reach the slicer, and what does each interface take? |
 
 ## The service
 
@@ -171,6 +173,7 @@ Several cite `scripts/figures`, which was last in adb0a20.
 | [cold-fleet](cold-fleet.md) | Why were a new fleet's first jobs late? |
 | [default-cut](default-cut.md) | How is a circuit cut when nobody chooses a chunk size? |
 | [the-tape](the-tape.md) | How can a calculator be twenty times as fast, when timing must never choose a witness? |
+| [routines](routines.md) | How does ECDSA get a tape, and when should a tape rest? |
 
 ## Testing and measuring
 

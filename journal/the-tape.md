@@ -38,7 +38,7 @@ Tracing at registration would serve the first batch too, but would have none of 
 **Tried beyond CI's draws:** 160 more circuits with 150 inputs each, of which tapes gave 21,262, and 20,000 modules with one byte changed. No witness differed on any kernel.
 One mutant seemed to: it had changed `getWitnessSize`, and the test had given it the original's sample.
 
-**Left as it is.** A tape is not dropped for often losing its bets. Each lost lane costs the tape's time on top of the WebAssembly's.
+Each lost lane costs the tape's time on top of the WebAssembly's, which [an account now bounds](routines.md#a-tape-that-leaves-its-inputs).
 
 ## Hints are interpreted
 
@@ -55,7 +55,7 @@ A function is first traced, and becomes a hint if that fails or takes over 64 br
 
 **circom-ecdsa gains nothing.** Nearly all its time is in one hint, which inverts by 500 modular products on arrays of 100 or 200 elements. That is counters and indices, where the interpreter is no quicker than Wasmtime.
 Its bound on the fuel, which takes each operand in its dearest form, then passes the limit, and the trace gives up: after 10 s for `ECDSAPrivToPub`, and 26 s for a verification, whose witness takes 223 s. We did not confirm that this bound is what ends it in the final code.
-Tracing it whole would take tens of millions of nodes. It needs a tape for each function, called in a loop with masked lanes.
+Tracing it whole would take tens of millions of nodes. It needs a tape for each function, called in a loop with masked lanes, and [now has that](routines.md).
 
 ## Between commands
 
@@ -91,4 +91,4 @@ So lots should go. First the leader calculates every stated batch itself, by `ca
 ## Not done: slices without witnesses
 
 The slicer checks every gate, so it reads every value, chunk by chunk, while the tape makes them in the circuit's order of evaluation. Feeding one from the other needs either all values in memory, as now, or a slicer that trusts the tape and takes only the given values.
-The second gives up the check above, and a worker would silently repair a wrong derived value. What is left is to keep the values in lanes and in Montgomery's form, and to check the gates 16 witnesses at a time. That is a second form of `Witness` through all of the slicer.
+The second gives up the check above, and a worker would silently repair a wrong derived value. What is left is to keep the values in lanes and in Montgomery's form, and to check the gates 16 witnesses at a time. That is a second form of `Witness` through all of the slicer, and [came later](interleaved-witnesses.md).
