@@ -104,3 +104,7 @@ The note is one small record for each tenant. Rewriting each job's own record wo
 Counting true bytes would need a new record, and a refusal in the middle of an upload. Counting each circuit and witness at the most that
 it could take needs neither, and refuses before any key is generated. The price is that a rollup's 1.5 MB of slices count as 3 GiB. So the
 default, 256 GiB, is what a full queue of 64 such batches and a few circuits of 2^25 gates count as.
+
+## Deleting without a fence
+
+The metadata store cannot fence a former leader's delete in the bucket. So every blob that will be deleted lies under a random name or a deleted number, which is recorded first and never used again.

@@ -65,3 +65,32 @@ chunk for every honest worker. So a convict's lie explains a chunk, and only one
 - Each convict costs a replay, so many identities with one chunk each cost as much as ever. Only the scheduler and the market's stake limit them.
 - Workers who say that they cannot get a chunk's inputs make the leader compute it, and sign nothing false.
 - The repeated step has no line in the receipt.
+
+## The steps of blame
+
+**A malformed answer, a refusal, or two answers to one request are replayed at once.** Meanwhile that worker's other chunks go back to the fleet. While 256 replays wait, workers with no verified work get no new requests.
+Each replay is recorded until it is done, so the next leader takes it over. A circuit is paused while 512 of its tenant's replays wait for damaged keys.
+
+**When a proof fails,** every chunk gets two cheap checks that read none of its inputs: its opening, and its own sum-check. A proof also counts as failed if a chunk's helper sums do not fit its first round. Once a verdict is durable, the run goes back to the first wrong barrier. It keeps the other answers for as long as the challenges come out the same.
+
+**A false round, table or fold usually shows sooner,** since the leader makes the verifier's checks as the proof grows. It then replays the suspects' chunks, if they are at most four, or later as many as one liar is allowed, and no attempt has been cut short this late. If no lie is older than the previous barrier, the attempt ends there. Answers to the one false challenge are [paid as `redone`](../docs/market.md#pay).
+
+**A verdict reaches the convict's other runs at their next barrier.** Each that is in its first attempt replays the convict's chunks, if they are at most four. If one is false, the attempt ends there. The answers that this discards have no openings, so they are only sampled before they are paid.
+
+A convict's answers are dropped, unless replay or a verified proof has shown them true. So one key spoils at most one attempt of each run. The leader replays at most four chunks for each liar, or eight in a large run, and the fleet redoes the rest.
+
+Most failures are one liar's, so **the first failure is handled cheaply:**
+
+1. The leader replays up to four chunks that failed a check, each from different workers. If the lie was at the last barrier, and the convict has few chunks, the leader finishes the proof itself, which is no new attempt.
+2. The run goes on. Other suspects get no work while the leader replays one chunk of each.
+3. If no chunk fails a check, a worker may have run correctly on another witness. One cheap step reveals that, so a second worker repeats it for each chunk, and the leader replays any disagreement.
+4. If that convicts nobody, the leader tests every chunk's wires and first round itself. For this, coordinators keep each circuit's shards on disk, if they fit in half of `--key-cache-size`. If all are true, the job fails as `inconsistent_witness`.
+
+**Later failures are handled thoroughly:**
+
+1. The leader replays chunks that failed a check, until each one left has a convict among its signers.
+2. At the second failure it also tests every other chunk's wires.
+3. A false helper column can pass both checks, but the helpers' sums then do not cancel. In that case the leader tests every chunk's first round too.
+4. If no lie explains such sums, the leader computes them itself. If they are true, the job fails as `inconsistent_witness`.
+
+A lie can hide behind a convict's in the same chunk, so [the audit](../docs/market.md#work-that-no-proof-vouches-for) checks such chunks again before the receipt.

@@ -68,3 +68,18 @@ An independent test of this rule found three faults.
 | The same, with a full disk. | Only a leader checked its disk. | A standby does too, while it hears pleas. |
 
 Two older rules asked no standby, and [are gone](bugs/silent-fleet-causes-elections.md).
+
+## The thresholds
+
+| the leader | the standby | after about |
+|---|---|---|
+| has jobs, and is late for want of CPU: a neighbour, a quota, its host or another cell takes it | would be 1.5 times as quick with that load | 4 s |
+| has jobs, and its round trips to etcd and the bucket add up to over 80 ms | takes two thirds of that, less 80 ms | 8 s |
+| has jobs, and no worker that answers | hears over twice as many workers | 9 s |
+| cannot write to the bucket, or read another cell's bans | can | 9 s |
+| has less than 64 MiB of disk, not counting what uploads take | has more | 9 s |
+| gets no tenant's call, and a standby cannot [forward](../docs/api.md#errors) calls to it | any | 9 s |
+
+For two minutes, one that has made way takes a cell only if it is three times as quick, or after 15 s. A leader that is full of its own work stays: [add a cell](../docs/cells.md). A late leader and its standbys log their measurements every 5 s.
+
+The leader of cell 0 also moves etcd's own leadership to the member that answers it soonest, if the present one takes twice as long and 10 ms more.
