@@ -72,3 +72,15 @@ A test kills the coordinator at each side of each write of a first start, and ag
 
 Its receipts are not chained, and its statements' digests covered the format's number, so a migration would have had to sign and rename history.
 Tried by hand with b28f2c6: each version refuses the other's store, which then still serves its own.
+
+## Marks, in full
+
+The leader writes a mark before it shows a record. Otherwise it writes one each second, or every four when [idle](idle-cost.md). Each costs one commit, one PUT and one LIST, which concurrent calls share. Under load, those that calls wait for begin up to 0.1 s apart.
+
+The leader asks for a mark half a second after a commit, and sends no challenge while a commit that is two seconds old has none, or a verdict has none. A new leader gives live jobs fresh runs by itself if etcd's Raft log shows that a snapshot was restored, or if its role may not read etcd's status.
+
+A mark is either a *checkpoint* of all records, or the changes since the two latest confirmed marks. Either of those two is enough to read it, so one damaged mark loses no later one, unless it is a term's only checkpoint. A checkpoint begins at least every 1,024 marks, and sooner if it is small. The leader keeps the marks of about three checkpoints.
+
+Marks also give a bucket one owner. The leader commits each mark's name to the metadata store first, and looks for marks that it does not know. So an old snapshot or a second copy of that store is refused. A leader that has been unable to look for three seconds answers nothing.
+
+Two small blobs in `anchors/` are never deleted. A bucket that loses both has been emptied, and is refused within five seconds.

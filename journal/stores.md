@@ -113,3 +113,20 @@ under load take 48 s in all. [Old disks and power cuts](old-disks-and-power-cuts
 
 On a 40 MB file system, the embedded stores and Garage's `put` report `Full`, reads go on, and the embedded
 stores recover once space is freed. A streamed `put_file` to a full Garage gets no answer, and ends as `Unavailable` after 20 s.
+
+## What the manual leaves out
+
+Given all three Garage nodes, each answers reads from its own disk, and the coordinator asks the others before it concludes that a blob is missing. With fewer addresses, as behind a load balancer, each read asks a majority of the nodes. A member that is far slower than the others is passed over, unless it leads etcd. One that was frozen or cut off counts again as soon as its connections are back.
+
+Catching up waits for **both** other machines. Suppose that A and B acknowledged a write that C missed, B goes back to a snapshot, and A is down. If B could vote, B and C would be a quorum that has never heard of the write. A cluster that lost power everywhere comes back by itself once all three machines are on.
+
+- An **etcd** member may have forgotten its votes too, so it stays out until the others have elected a leader and committed an entry without it. If several are waiting, the one with the shortest log stays out. An empty or unreadable disk joins under a new ID.
+- A **Garage** node keeps its S3 port closed until it has both peers' tables and blocks. It then logs `caught up`.
+
+An etcd disk from before members had names is compared only with a log that shares a request with it.
+
+- **A full bucket empties itself.** A bucket counts as full if it refuses writes and still lists its blobs, whatever its error says. Each cell's leader then frees a reserve of 16 MiB for its own writes, and refuses tenants' blobs until twice that is free. On S3, a cell with no live job makes do with a reserve of 6 MiB. Garage frees deleted blobs after about 70 seconds, so jobs wait that long. Each node keeps 32 MiB to record deletions, if its file system has `fallocate`.
+
+While writes take over two seconds, the leader lets fewer witnesses through at once. It repeats a request after a 429 or 503, with pauses of 0.1 to 3.2 s.
+- **A request that gets no answer is sent once more** after about a second, on a new connection. A write of over 256 KiB is repeated only once a later one as long has been answered. Repeats add at most a twentieth to the requests.
+- Garage with fsync is limited by its syncs. Ours [shares them among rows](garage-transactions.md).
