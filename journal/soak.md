@@ -150,3 +150,7 @@ These **grow with the jobs**, and the script only reports them:
 | Garage's tables | 74 KiB a job on each node | rows of deleted blobs go after a day, which no run has reached |
 | a listing of uploads, which walks over those rows | 14 ms in the second quarter, 16 ms in the last | the same |
 | logs | 1 KiB a job | you rotate them |
+
+## The rule today
+
+Memory, open files, threads and disk should level off under steady load. To test that, `scripts/soak` runs the `market` [scenario](../docs/benchmark.md#scenarios) for 32 minutes on three coordinators, etcd and Garage. A quantity is level if its 90th percentile in the last quarter is within 5% of that in the second, or within 4 MiB, 4 files, 2 threads or 20 keys. It passes on [0ea461e](../results/soak-0ea461e.json). Run it on a quiet machine: [it fails](bugs/soak-sees-two-counts-grow.md) if other work slows the service in the last quarter.
