@@ -71,3 +71,9 @@ The slowest job from the ninth second on took 5.9, 3.0 and 3.3 s in its cell, an
   A feed that named no cell did not wait for it. And a new leader posted no bans until it had read cell 0. All four are fixed.
 - The independent check of the promises put both stores and every coordinator's disk back (seed 500942, three cells). After the outage all workers took the first welcome, from cell 0, and stopped it. Nobody showed a mark to cells 1 and 2, which served old state for 8 s.
   A worker now shows every coordinator its marks of up to eight cells as it dials, and the gateway shows each to that cell's terms, whichever cell the worker serves.
+
+## Rules that the manual leaves out
+
+Once a new coordinator has followed the stores for a few seconds, any coordinator that leads two cells more than it does hands one over, unless the newcomer is clearly slower.
+
+By default a circuit is cut more coarsely than with one cell of up to 256 workers, since each chunk costs its leader ten or more requests. It keeps at least 32 chunks, unless it would have had fewer anyway.

@@ -106,7 +106,17 @@ The price is that a swing is followed a second or two later, which is past the a
 
 ## On real processes
 
-[The commands](../docs/cells.md#figures) ran on 32 cores of a Zen 3, with the stores in memory and `--yardstick-runs 0`. In each run that ended, every proof verified and nobody was convicted.
+```sh
+bench="shardproof-lab bench --network loopback"
+$bench --coordinators 4 --cells 4 --workers 16 --gates 2^12 --chunk-size 2^10 --tenants 4 \
+    --rate 20 --even --jobs 400 --kill-leader-at-s 10    # and with --freeze-s 8
+$bench --coordinators 4 --cells 4 --workers 24 --gates 2^17 --chunk-size 2^13 --tenants 4 \
+    --skew 0.7 --swing --load 0.95 --capacity-jobs 12 --jobs 360 --warmups 1 --clean-jobs 1
+$bench --coordinators 8 --cells 8 --workers 10000 --hive 500 --gates 2^11 --chunk-size 2^7 \
+    --tenants 200 --zipf 1 --in-flight 64 --jobs 600 --warmups 1 --clean-jobs 1 --deadline-s 60
+```
+
+These ran on 32 cores of a Zen 3, with the stores in memory and `--yardstick-runs 0`. In each run that ended, every proof verified and nobody was convicted.
 The runs of 04d9da7b shared one rented machine for 821 s, in which its cores waited 3,428 s in all for the host's. We do not know how that fell among them.
 
 **A coordinator fails.** These had 14 or 16 cores, beside a run of the autoscaler on the others. Each cell of the table is the slowest job from the ninth second on, in the coordinator's own cell and in the others. A usual job took 0.2 s.
@@ -144,3 +154,27 @@ We chose eight cells, since one leader had [failed with 4,000 workers](event-dri
 - Batches took turns at 61 statements, so a tenant's repeats were answered from earlier proofs, and the load was lighter than we thought.
 - A starved cell was not fed while any worker was being lent to it. We found by reading that a crowd which never leaves could so starve it for good.
 - A worker that came back to a cell had that cell read up to 128 receipts for its payslips, one at a time. It now asks for none if it is owed none.
+
+## The rules in full
+
+A worker needs no setting. It serves one cell at a time, and its address chooses the first. After that the leaders lend workers to each other, so that they go where the work is. Nobody is lent while every cell has 1.5 times the cores that it wants, and half of its share.
+
+A cell *wants* enough cores for its load, and to clear its queue in fifteen seconds. Its load is averaged over thirty seconds, but over four when it has a backlog, or changes by more than chance explains. A queue raises that to at most 2.5 times the cores that are busy. The fleet is shared out in this order, as far as it goes:
+
+1. Each cell gets an eighth of an even share, even when idle.
+2. A cell gets its tenants' reserved shares of the fleet, up to twice what it wants.
+3. Cells get what they want. If that is too much, each tenant with jobs counts equally. So one tenant's backlog takes only what the other cells do not want.
+4. Cells get twice what they want.
+5. By their load of the last five minutes, they get up to four times that, or what their largest jobs can use, or 64 cores.
+6. The rest is shared evenly, so that spare workers stay where their keys are used.
+
+A lent worker first finishes its chunks, for up to 3 s. It leaves only once the other cell has welcomed it, and stays there for at least 10 s. It keeps its standing, and still collects its payslips from the cells that it has left.
+
+| when | what happens |
+|---|---|
+| A cell has jobs and no worker, or its jobs have not advanced for 10 s | Each other cell sends it one every 2 s, down to half of its own share. A cell that has jobs gives up its last worker only after one of them has ended. |
+| A busy cell's leader is [late for want of CPU](../docs/service.md#when-a-leader-steps-down) | It neither lends nor borrows, except as in the row above. |
+| A worker does not go where it is sent | It works on where it is, but does not count towards that cell's share for 30 s. |
+| A worker has reached no leader of its cell for 10 s | It serves any cell whose leader it can reach, as a stranger. |
+
+Proven workers and strangers are shared out separately, so a crowd of free identities pushes no proven worker out of a cell. A cell keeps half of its share of proven workers by lot, however the others look. A cell with jobs lends no stranger to an idle one.
