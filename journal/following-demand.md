@@ -74,3 +74,16 @@ The warm-up starts with no machine. Its jobs took up to 58.3 s, and still up to 
 - **The autoscaler's only state is a folder for each machine.** It makes the worker's key itself, so a machine has its name before it exists.
 - **Cores follow paid work.** A tenant that floods and cancels made the operator rent at most 6.7 core-seconds for each that it used, beyond its first 8 cores, in seven rhythms of the fluid model. A tenant's own deadline keeps no cores waiting, or one second would buy a fleet.
 - **Other people's workers** displace ours only after a steady minute, so one that flaps costs no more than its absence.
+
+## The rules in full
+
+Set the coordinators' `--worker-start` to the time that a machine needs, by default 45 s. Load is averaged over that time, and a peak is held for as long. Each tenant needs the larger of:
+
+- enough to clear its queue within `--queue-time` (60 s), or before its target or deadline, but never in less than one start;
+- half of that, and 1.1 times its load.
+
+For tenants with a target, the service also keeps twice their load, and enough to compute the largest of their latest jobs in half its target. That lasts for twelve starts after a tenant's last job.
+
+**The bill is bounded.** A tenant is granted 8 cores, and 6 more for each that its jobs have lately kept busy, so flooding and cancelling rents little. Only a target goes beyond that, and nothing beyond `--tenant-cores` (256). Hedges and reruns are not load, and slow workers cannot raise a job's cost beyond `--slowest-worker`.
+
+The autoscaler's ceiling counts machines from before their start until their stop has succeeded. A failed command is tried again after up to a minute. A worker that is not ready is drained from 30 s. After a restart the autoscaler waits for a command that still runs, and kills it at `--timeout`.
