@@ -53,3 +53,7 @@ A receipt forfeits the lines of those convicted when it is drawn up. Cancel a jo
 failed, and the receipt came before the verdict: the liar's lines were `used`. The simulator, given a check
 for this, **did not find it in 6,000 seeds**. A test that cancels at that moment on real processes failed on
 its first run, and the fault campaign met it independently. Since fe3d86d the receipt waits for the verdict.
+
+## What the dashboard calls a straggler
+
+A request is amber if a hedge replaced it after it had been silent for twice the usual answer time, and for 4% of the job.
