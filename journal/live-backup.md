@@ -21,3 +21,7 @@ Marks are left out of a backup, so nobody can lead on a copy until `restore` has
 
 Coordinators look at these files every second, and SIGHUP is only ignored. Kubernetes changes a mounted secret with no signal, so looking was needed anyway, and one mechanism is enough.
 Keeping tokens in etcd would spare copying the file to each coordinator. But a standby checks tokens too, and a restore would bring revoked ones back.
+
+## How long deletion waits
+
+While a backup copies witnesses, the leader puts off deleting them, for at most half an hour in each term and an hour in all.

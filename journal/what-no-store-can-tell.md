@@ -34,3 +34,21 @@ A program acts only on its inputs. So if it serves unattended in the right colum
 | Remove `--found` | It closes the second, but breaks the first start that the manual has long shown. No deploy file uses the flag. |
 
 We long refused to let a late observer stop a new deployment at any address, since [any worker of one service could then stop another](bugs/newcomer-founds-over-lost-stores.md) that shares its key. [Giving up shared keys](which-service.md) was the better trade.
+
+## Observers, in full
+
+`restore` first watches the bucket for ten seconds for another leader. It counts as a loss any witness that a job, a retry, a span, an audit or a trial still needs.
+
+- **Clients that follow proofs** are told of a fork, unless all records came whole from the bucket's marks, at the same address and without `--accept-loss`. This machine's `--seen-marks` must also have one of the last 64 marks, since an old copy of a bucket looks whole. One that reaches a batch which was given up gets `conflict`, with the number to go on from.
+
+| observer | where it remembers the latest mark |
+|---|---|
+| a coordinator | in the file `--seen-marks`. A standby looks at the bucket each second, and when the leader changes. It also looks as it stops, unless it is killed. |
+| a worker | in `latest-mark` in its folder. It shows that to every coordinator as it logs in. |
+| a client | in memory, and for the Rust client and the commands in `--cache`. It sends back the header [`Shardproof-Mark`](../docs/api.md#versions). |
+
+One observer is enough, however late it returns. An alarm is then written to the bucket, and all coordinators refuse the stores until a restore. After a cold start the leader answers nothing until every coordinator that the metadata store knows has accepted the stores. It waits 15 s for one that is gone, once, and up to three seconds for workers and clients. Workers and clients must show a token that the leader signed, so they cannot raise a false alarm. Its key is in both stores, and follows from the receipt key. `backup` leaves it out.
+
+- If you find the latest stores after old ones have led, the alarm is raised there too. `restore --accept-loss` on the latest stores keeps all that they hold.
+- Observers also stop a service that was founded again with [the same keys](../docs/operations.md#one-service-for-each-configure), at any address and however long it has served. The log then says `was founded in its place`. A coordinator also stops one that was founded at its bucket's address. To start afresh, use new files from `configure`, or `restore --accept-loss`. Clients of the former service [refuse the new one](../docs/api.md#one-service) either way.
+- Observers of a rehearsal stop production only if its stores move to a new address. On a machine that has seen a rehearsal, `restore` asks for `--accept-loss`.
