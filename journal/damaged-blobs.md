@@ -81,3 +81,21 @@ Undoing costs a copy of the tenant's recent jobs for each call that may change t
 still have cost a term on each coordinator. The price of no fallback: a job that makes leaders panic where no run is named keeps doing so until it is cancelled or expires.
 
 A receipt or a shelf of the archive whose task panics is tried again for ever, without ending the term.
+
+## The rules in full
+
+Garage stores equal bytes only once. So on S3 a blob whose key ends in `.copy` has every bit inverted, behind a tag of 16 bytes. A copy without the tag is read as it is, and rewritten.
+
+An error proves no loss, since it may pass. A blob counts as lost only if:
+
+- three reads in a row give wrong bytes;
+- it gives a 404 for two seconds, or once if a restore has given it up, and the bucket's listing agrees; or
+- our Garage says that every node has lost one of its blocks.
+
+A blob is *unreadable* once every endpoint has failed each read of it for 20 s. Timeouts, unreachable endpoints, and the statuses 401, 403, 408, 429 and 502 or above never count. The leader goes on reading it, and mends it from any copy. Calls that need it are `unavailable`. A job that needs it stays live until its deadline, and names it in the field `unreadable` of its status. A new leader waits ten seconds for an unreadable cut key, and then leads without it until it can be read.
+
+While a page of verdicts cannot be read, that part of the feed and the list of workers are `unavailable`. While it is unreadable or lost, jobs go on, since the metadata store lists its convicts. After an upgrade, or a restore that catches up with the archive, a leader must read a page once to list them. Until then the workers whom it may ban wait.
+
+Circuit files and unsliced witnesses wait in the leader's `spool` folder. Each block is compared with what arrived whenever it is used, and so is the whole file afterwards. If they differ, the leader logs `a file has changed there since it arrived`, and the client sends it again.
+
+The record `deployment` holds a sum over the whole metadata store, which reveals a record that is missing or old.
