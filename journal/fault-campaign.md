@@ -67,3 +67,7 @@ Promised elsewhere and **not checked here**: that no work is repeated after a cr
 old disks and backups (`crates/service/lab/tests/stores`), [records with no sound copy](../docs/fault-campaign.md#damage-one-case-at-a-time), quotas, turns in the queue and the time left to a job
 under a new leader (`crates/service/coordinator/tests/core`), and every figure about speed. No cut in `run` lasts the eight
 seconds after which a leader gives way to a standby: `crates/service/cli/tests/api/cut_off.rs` tests that, as did [the records on separate machines](runs/campaign.md#longer-faults-on-separate-machines).
+
+## The load
+
+Each tenant keeps several batches under way, out of order. Batches are sent twice, raced against rival statements, given bad witnesses or short deadlines, and cancelled, retried and skipped. A watcher reads from all coordinators a hundred times a second, so a frozen leader wakes to calls that were sent after its successor's writes.

@@ -54,3 +54,15 @@ its published proofs are refused until a tenant registers it again. That is as d
 | Two seeds had an upload refused after one of its slices was damaged and the leader changed. | Not traced. It fits what 1f9e395 fixed meanwhile, and has not come again. |
 | Tenants waited for two marks in the bucket, and one had been deleted. | The simulator's own fault. They now wait for a leader. |
 | A deposed leader that is still founding may log that the stores are refused. | Left: it is only a line in a log. |
+
+## The faults and checks
+
+| what | how it goes wrong |
+|---|---|
+| a coordinator | It crashes, freezes, is cut off, or runs on after it is deposed. Its clock is off by up to a day. |
+| a call to a store | It is delayed, lost, applied with no answer, or applied after it timed out. |
+| stored data | One copy is damaged. From seed 10^12 on, the metadata store is lost or rolled back instead, and `restore` is run. |
+| a worker | It lies, colludes, stalls, crashes or is cut off. In a tenth of the seeds, colluders choose the placement. |
+| a tenant | It repeats calls, sends a bad witness, cancels, retries or skips. |
+
+The faults stop within twelve seconds. Five minutes later every batch must be published or skipped, every run must have its receipt, and nothing may be left to delete. A seed that takes longer fails, but runs on for up to 25 minutes. The campaign's checker then reads the record. The simulator also checks at every step that answers are durable before their challenge, evidence before its verdict, and a verdict before its rewind, and that no request stays overdue beside an idle worker.
