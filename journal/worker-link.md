@@ -61,3 +61,10 @@ inputs out of the cache and brings them back, which needs no lock. The rule that
 asking how a coordinator would frame a worker: state is keyed by all that it was made from (run, place,
 shard and slice), never by job and chunk; and the hash is checked where an input is decoded, in code
 that the judge shares, and not only where it is downloaded.
+
+## Inputs and limits, in full
+
+- **Failover.** The worker stays logged in at every coordinator, and follows the one that announces the highest epoch.
+- **Inputs.** A short slice comes with its request. Keys come from a standby's disk, against a *voucher* that the leader signs. Other inputs come from our Garage by presigned URL, and so do keys if there are several cells. With any other S3 all come from standbys. If a source fails, or brings under 300 kB in three seconds, the worker tries the other standbys, then Garage, and then the leader. It does so too for an input that it was thought to hold already. It can fetch only the keys and slices that it was assigned. A voucher lasts ten minutes, and is void within seconds of a ban or a revocation. A URL cannot be withdrawn, and lasts two minutes.
+
+Answers and heartbeats are never held back. Other traffic shares [a budget](gateway-budget.md) among all workers: each second, 2,000 TLS handshakes, new sessions for a tenth of `--max-workers`, 5,000 reports or reported keys, and 2 MiB. With open admission a flood of identities can therefore slow newcomers, though not keep them out. Tickets prevent floods.
