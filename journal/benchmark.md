@@ -89,3 +89,11 @@ in its first half; `faults` counts those that fell. A convict is replaced at onc
 with the same role, so a fifth of the fleet are colluders all the time. `--attackers N` sets how many attack, from `spoilers` to `mute`, and `--members N` how many identities each has that computes nothing. `--flood N` adds N fresh
 identities that answer garbage, to any scenario.
 `--link-delay-ms` adds to every round trip between a worker and a coordinator.
+
+## Faults on separate machines
+
+Every worker is a rogue that knows its seat, the size of the fleet and a seed. From those and each request's tenant and batch, it works out whether to straggle, lie or exit. Tenants named `clean-N` are spared, so one fleet serves both clean and faulty runs.
+
+- A seat that gets no work in a job does not play its part. If a job occupies only a quarter of 1,000 workers, give the fleet's size as 250.
+- Colluders meet at `shardproof-lab pact`, which they name with `--pact-host`.
+- A worker's peak memory may be from a run of the last ten minutes. For a coordinator's, run `bench-sample` beside it.

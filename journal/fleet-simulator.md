@@ -53,3 +53,9 @@ This simulator had its own copy of proving, so the targets that were asserted ag
 
 Two ways to keep one simulator were weighed. Making the chunk function a parameter would have needed a modelled combiner, checks and judge, which is a second copy again.
 In the scale model that was built, chunks of 32 rows are really proved, and only their times and sizes are those of large ones. It takes 2 s to simulate a full-size job, where the old one took milliseconds, which is too slow for a search.
+
+## What is modelled
+
+The coordinator, the workers' queues and caches, and the rogues are real. Step times, links, the stores and the leader's four cores are modelled. The gateway and the tenant's cores are left out. The leader's core thread is charged for each call and for each item that the scheduler reads; `leader_core_ms` gives the sum for a job.
+
+**Its figures are a model's.** It was fitted to real runs of 2^25 gates. With `--upload-ms 700` it gave 3.9 s for their clean 4.2 s, 14.7 s for a backlog's 17.4 s, and 27 s for the sleepers' 27 s. For spoilers it gave 7.3 s against 12.9 s, but only the real ones began with verified work.

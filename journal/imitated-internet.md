@@ -51,3 +51,15 @@ Each was run against the service of 7abaf52, on 24 workers over the imitated int
 | `mute` | Up to 15.5 s, against 6.1 s for the crash alone. | |
 | `burst` | The first proof came after 67 s, with the last. | |
 | `anchor` | **Nothing on this fleet:** 1.2 T, and 1.5 T with eight anchors. | Six equal workers 40 ms away. There it held one job in eight past a deadline of 30 s, at T = 3.3 s. Probably an anchor among 24 gets too few light requests. |
+
+## The model
+
+| | round trip | link, each way |
+|---|---|---|
+| half of the workers | 20 ms | 500 Mbit/s |
+| 30% | 80 ms | 100 Mbit/s |
+| 20% | 180 ms | 500 Mbit/s |
+| the tenants together | 20 ms | 1 Gbit/s |
+| each coordinator and store | 0.25 ms | 1 Gbit/s |
+
+At each distance, half of the workers run at full speed, 35% at 0.6 and 15% at 0.3. Delays vary by up to a tenth, and a new connection costs one more round trip. Packet loss, TCP's slow start and traffic within a store are not modelled, and all processes share one machine's cores and disk.

@@ -48,3 +48,9 @@ We have not separated the charge's effect from the scheduler's, nor fitted the c
 As a check, three parts played six tenants in three cells, while a coordinator and then a member of etcd were killed. All 120 proofs verified, and all five verdicts replayed.
 
 The benchmark cannot send inputs in place of witnesses, since its linked copies of a circuit have no calculator.
+
+## Hives
+
+With `--hive 250`, each process is a *hive* of up to 250 real workers. Each has its own key, folder and connections, so a coordinator cannot tell them from separate machines. They share one network thread, one speed and one distance, and each reports an equal share of the process's CPU and memory. Attacks that need seats or a frozen process do not run in hives.
+
+The imitated internet takes four threads for each connection, so use `--network loopback` beyond about 2,000 connections.

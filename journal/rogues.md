@@ -26,3 +26,22 @@ rounds. We looked for a way to pass a probe with a false commitment and there is
 keeps the quotients valid, but the checker computes the value itself. So they answer probes truthfully,
 and move their lies to the other steps. They do not know the coordinator's policy, and learn how many
 colluders a guarded request needs by losing one. Spoilers who knew it would waste fewer.
+
+## Each behaviour
+
+| behaviour | what the rogue does |
+|---|---|
+| `lie:STEP` | sends one wrong value at that step |
+| `other-witness` | runs correctly on another witness |
+| `false-selectors` | sends a table with false selectors, under which each gate keeps its value |
+| `fitted-helper` | commits to a false helper with the true sum, and computes its rounds and its opening from that |
+| `zero-helper` | commits to zeros as the helper column, and opens that correctly |
+| `cancel-up`, `cancel-down` | on two workers, send wrong openings whose sum is right |
+| `false-refusal` | claims that a row fails |
+| `stale` | signs an old answer for a new request |
+| `two-answers` | signs both the truth and a lie |
+| `malformed`, `garbage` | signs bytes of the wrong shape, or of the right shape without computing |
+| `spoiler` | colludes with others to lie once in each attempt |
+| `just-late` | answers later each time, until a request is cancelled |
+| `taped-lie` | sends a wrong commitment whose spoiled attempt is on [the tape](../docs/benchmark.md#the-taped-load), in one batch of eight |
+| `insist` | answers even cancelled requests |

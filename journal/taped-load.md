@@ -41,3 +41,7 @@ The table comes from the workers' traces. A leader keeps timelines for 64 runs, 
 - **The true answer to a lie was not on the tape.** The leader's replay mends the attempt, so no worker was ever asked for it. The test's count of missing answers showed that.
 - **The rig took the disk from the stores.** Each worker syncs its notes of pay, and a thousand did so beside etcd and Garage. Three cells made 7.2 to 8.4 proofs a second, with 99% of the waits between barriers within 7 to 8 s. With the workers' folders in memory they make 10.3, and that wait is 0.8 s. The report's line on the rig is what showed it.
 - **The rig is still near its limit on eight cores.** A job costs the hives about 400 ms and the tenants 55, so 15 a second need seven cores. The median timer was 1.3 to 1.7 ms late, but 1% were 24 to 47 ms late, and every run was marked short. That is little beside waits of 400 ms. It will matter once those are 15 ms, and the rig should then get twelve cores.
+
+## What differs from a real fleet
+
+Tenants and stores are next to the coordinators, no link is full, and the stores share one disk. Workers keep their folders in `/dev/shm`. `--recent-batches` is 1, so that a short run archives as a long one does.

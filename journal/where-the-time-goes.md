@@ -1,6 +1,6 @@
 # Where the time goes
 
-**These are figures of [taped workers](taped-load.md), and the size used was one machine of 32 cores,** an AMD EPYC without IFMA. The target has over a thousand. Coordinators, etcd and Garage are real, with fsync. [The manual](../docs/benchmark.md#where-the-time-goes) defines each row.
+**These are figures of [taped workers](taped-load.md), and the size used was one machine of 32 cores,** an AMD EPYC without IFMA. The target has over a thousand. Coordinators, etcd and Garage are real, with fsync. [The manual](#the-rows-of-the-table) defines each row.
 
 ## Before the bucket left the barrier
 
@@ -219,3 +219,20 @@ The scheduler's model [had stopped collapsing](late-leader.md), so the cause lie
 | A verified proof served from memory | Not measured. A prototype's profile had 6 ms a job. | Not built. |
 
 The shares are from one flat profile of 507f417b, with batches of 2^21 gates on a crowded machine. In it, reading the clock took 7%, probably in the thread that spins to learn whether a leader is starved.
+
+## The rows of the table
+
+It prints a table from the workers' traces. Times are means over the jobs that had no failed attempt, and were due after `--settle-s`.
+
+| row or column | what it is |
+|---|---|
+| `before`, `after` | From due until a worker has the first request, and from the last reply until the proof is fetched. |
+| a step, such as `wires` | The sum of its barriers, each from its first request. `wires` begins during the upload. |
+| `between` | From each barrier's last reply until the next one's first request reaches a worker. |
+| `limit` | For each barrier, its longest chunk and the shortest round trip. `wires` also has the slicing. Coordinators and stores count as free. |
+| `half`, `90%`, `last` | Until so many of the chunks were answered. |
+| `slowest 1%` | `last`, in the slowest 1% of those jobs. |
+| `up to the 90%` | What the first 90% of each barrier's workers spent that time on, and the time between barriers. |
+| `why last` | What the last reply of each barrier spent more time on than the median one. |
+
+CPU, requests and megabytes are for one job. `core` is the wall time of the leaders' core threads. The rig is `SHORT OF CPU` if over 1% of its workers' or tenants' timers ran 25 ms late, if the host withheld 2% of the CPU, or if under 5% was idle. The times are then not the service's alone.
