@@ -42,8 +42,8 @@ pub struct Traffic {
 pub enum Cause {
     /// A chunk has too few copies.
     Stock,
-    /// Its holders are far or crowded.
-    Wish,
+    /// A crowded home should lose the chunk later.
+    Move,
     /// A run waits for them.
     Warming,
     /// The worker is the first to be asked for a request.
@@ -57,11 +57,11 @@ pub enum Cause {
 impl Cause {
     /// Those ahead of need come first.
     pub const ALL: [Self; 6] =
-        [Self::Stock, Self::Wish, Self::Warming, Self::Home, Self::Hedge, Self::Backstop];
+        [Self::Stock, Self::Move, Self::Warming, Self::Home, Self::Hedge, Self::Backstop];
 
-    /// For metrics.
+    /// For people to read.
     pub fn name(self) -> &'static str {
-        ["stock", "wish", "warming", "home", "hedge", "backstop"][self as usize]
+        ["stock", "move", "warming", "home", "hedge", "backstop"][self as usize]
     }
 }
 

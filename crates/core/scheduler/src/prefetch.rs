@@ -2,7 +2,7 @@
 //!
 //! Each chunk of a circuit in use is kept on a few workers, so that a hedge seldom waits for a
 //! download. Workers who are near and fast keep more than others. Only a few download at a time, so that a thousand who join do not swamp the store.
-//! A busy circuit gets further copies from placement, once its holders are far or crowded.
+//! A busy circuit gets a copy for each of its runs.
 //!
 //! A cell with no jobs also [stocks](crate::stocking) the strangers who wait in line. A sudden load then
 //! finds its keys all over the fleet, and not on the few workers who were first. Strangers may claim

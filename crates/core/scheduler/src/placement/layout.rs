@@ -19,9 +19,9 @@ use super::{
     shares::{Job, Lane, Shares},
 };
 use crate::{
-    Cause, SECOND, Scheduler, Time,
+    SECOND, Scheduler, Time,
     runs::Run,
-    tuning::{CROWDING, DRAWN, FOR_WISHES, FORGIVEN_ARREARS, HOLDERS, SMALL_POOL},
+    tuning::{CROWDING, DRAWN, FORGIVEN_ARREARS, HOLDERS, SMALL_POOL},
     worker::Worker,
 };
 
@@ -81,19 +81,12 @@ impl Scheduler {
         let mut layout = Layout { shares, duration, reviewed, trials: BTreeMap::new() };
         let matching =
             self.match_chunks(run, &lanes, |lane, given| job.cost(shares, lane, given + 1));
-        let (homes, wishes) =
-            (matching.homes(), self.wishes(run, (&job, shares), &lanes, &matching.given));
+        let homes = matching.homes();
         if !run.is_resumed && self.tuning.placement.is_none() {
             layout.trials = self.trials(run, &lanes, &homes);
         }
 
-        let cut = run.workload.keys.cut;
         self.work += (lanes.len() + chunks) as u64;
-        for (worker, chunk) in wishes {
-            if self.spent(0) < FOR_WISHES {
-                self.order_keys(worker, cut, vec![chunk], Cause::Wish);
-            }
-        }
         let run = &mut self.runs[&id];
         for (chunk, home) in homes {
             run.set_home(chunk, Some(home));

@@ -71,7 +71,7 @@ impl Scheduler {
         let cut = run.workload.keys.cut;
         downloads
             .into_iter()
-            .for_each(|(worker, chunk)| self.order_keys(worker, cut, vec![chunk], Cause::Wish));
+            .for_each(|(worker, chunk)| self.order_keys(worker, cut, vec![chunk], Cause::Move));
     }
 }
 
