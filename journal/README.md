@@ -171,6 +171,7 @@ Several cite `scripts/figures`, which was last in adb0a20.
 | [takeover-pause](takeover-pause.md) | Where does the pause after a kill or SIGTERM go? |
 | [regions](regions.md) | What do three regions cost, and where should etcd's leader be? |
 | [cold-fleet](cold-fleet.md) | Why were a new fleet's first jobs late? |
+| [full-fleet](full-fleet.md) | Why did a full fleet fetch so many keys, and where should they come from? |
 | [default-cut](default-cut.md) | How is a circuit cut when nobody chooses a chunk size? |
 | [the-tape](the-tape.md) | How can a calculator be twenty times as fast, when timing must never choose a witness? |
 | [routines](routines.md) | How does ECDSA get a tape, and when should a tape rest? |
