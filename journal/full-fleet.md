@@ -56,7 +56,7 @@ Each row below leaves one change out of `trial-plain`, for two minutes with seed
 The fifth makes the rule for laggards apply more often. The bound and its check are as they were. With sources three times as fast nobody lags, the times are the same, and 19 to 28 MB flow.
 The leader's work for a job rose by 4 to 17%. In a deep backlog free moves and the weight on load took keys from 6 MB to 92, so they stop once a quarter of the jobs wait.
 
-Two known issues went with this: [a full fleet that keeps failing](reserved-shares.md#tried-for-the-faulty-fleet), and [far workers after a cold start](bugs/cold-start-sends-jobs-far.md).
+[A full fleet that keeps failing](reserved-shares.md#tried-for-the-faulty-fleet) now meets its target. [Far workers after a cold start](bugs/cold-start-sends-jobs-far.md) are rarer, but still a known issue.
 
 ## Garage against a standby
 
