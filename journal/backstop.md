@@ -62,3 +62,19 @@ On 32 two-core machines in three sites, with 8.2 million gates of `payments`. Th
 
 - A worker finishes the step that it has begun, so a later job's MSM delays each barrier of an earlier one. That is why the first proof of a backlog takes 1.4 to 1.7 T. A second lane in the worker, for light steps, would mend most of it.
 - The scheduler did not get shorter: 2,470 lines against 2,390. Placement for the whole job took what the defences gave back.
+
+## The rules in full
+
+These follow [the first four](../docs/scheduling.md#the-backstop).
+
+5. A worker holds one copy of a run at a time, or several queued ones if it is proven or has answered for that run. Handing it back frees its place. A chunk stays with whoever answered.
+6. While any worker is proven, the inputs of strangers' copies are rationed to what four of the slowest links carry.
+7. A *laggard* has overrun a download within 30 s. Strangers count only while nobody is proven. While the [budget for keys](../docs/scheduling.md#keys-under-load) is spent, with the copies of the last 30 s counted in, a laggard gets only copies whose keys it has. With `2^k − 1` laggards, that holds for everybody.
+8. When the leader stands still, all but 0.2 s of that makes no request older.
+
+A job is *held* while connected workers have owed it an answer for two unstretched allowances, and no answer has come in that time: for this job if it has the earliest turn, and otherwise for any. Each leader counts that time anew.
+Once it has been held for 10 s in all, or for 60 s with no answer yet, **the leader computes such requests itself.** It computes one at a time, for all jobs together, and nobody is paid for it. Each request still goes to the workers first. With no worker connected, jobs wait.
+
+At its second failure a run closes its *allowlist*, and asks only the workers who are connected then. Those who came later are added only if nobody on the allowlist is left, or a barrier takes 2 s. That time doubles with each addition, up to 32 s. So once the honest workers on the allowlist keep within it, **a job takes at most `k + 1` attempts,** where `k` counts the lying keys that it has met or listed by then. A new leader closes a new allowlist at the run's next failure.
+
+With only liars the job waits. After its 32nd attempt, a run rests once for each addition to its allowlist: 1 s at first, doubling every four attempts up to 32 s. After 128 attempts the job goes on in a fresh run, unless `--max-attempts` is set.

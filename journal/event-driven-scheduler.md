@@ -139,3 +139,23 @@ With 10,000 in flight the benchmark ran out of open files. The aim of 50 ms is m
 - A visit reads all of a run's wanted requests, not only the changed ones.
 - 64 circuits that all start cold at full load on 1,000 workers overload the store for about three minutes, mostly with the backstop's copies. The backlog then drains.
 - Admission takes each thread to have 1 GiB, since workers do not report their memory. Nothing yet keeps a worker with too little from rebuilding its chunks.
+
+## The rules of placement
+
+1. **A step costs the median of the workers' latest times.** A worker's *slowness* is the median of its last 25 heavy steps, relative to that. Only a proven worker is believed to be fast. A slow worker without work is timed again every 30 s of proving, on a copy that no job waits for.
+2. **Each chunk gets a home.** A far worker costs its round trip at every barrier, so we try several limits on distance, share the chunks by speed and load within each, and keep the quickest. In a backlog, all workers are used. Otherwise, on a shared fleet of over 32 workers, load counts fourfold in that choice, and a first step goes, or moves, to whichever holder of its keys is free.
+3. **Chunks go where their keys are.** Each chunk's keys are kept on four workers (`--key-copies`). A circuit with more live runs gets a copy for each, until every worker has one chunk of it. An idle cell *stocks* all its workers so, for three circuits. A chunk gets at most 32 copies that way. A download is charged twice, for its time and for its source's load, so only crowded holders cause more. With over eight circuits in use, one that is idle for 30 s is topped up to two copies, and after ten minutes not at all.
+4. **Homes are rebalanced** at each barrier of a lone job, and after any failed proof. Chunks leave a worker that is well over its share, if the job gains more than rebuilding them costs.
+5. **A request is late** after 1.4 times its expected time plus 20 ms, or after four allowances if its step is untimed. It is then *hedged*: sent to a second worker who would answer sooner. When several jobs share over 32 workers, some are idle, and the tenant has under 16 unpaid hedges, lateness counts twice in that comparison. A queued request moves to an idle worker if the job gains by it.
+6. **A miss has a price.** The delay is added to that worker's expected times, and halves every 30 s, or every 4 s if it follows 32 timely answers and does not recur. It also halves with each heavy step that is on time, unless jobs share a small fleet. On a large one, an idle worker with such a price is sent copies to show that. While jobs queue, the worker keeps its share of them unless it leaves over one request in 16 unanswered. It is shown as `unresponsive`, which is no fault, unless it may have waited for the store or the leader.
+7. **Strangers wait in line,** longest first. One that has answered, and left no request to others, is *on probation* and need not wait. A run considers half as many of the line as there are workers out of it, or more if it needs them. One without a home does one paid step, which makes it proven. Nobody can push ahead, so no other worker can keep a newcomer out. The line stands still while 256 replays of junk wait.
+8. **After a failed proof, juniors are avoided.** A junior has been proven for less than two thirds as long as the median worker, as a convict's new key has. If juniors hold a third of the chunks, the first rerun keeps them.
+
+### Hedges under load
+
+A hedge adds work, so it can make other requests late. Two rules prevent that from feeding on itself. Neither applies to the backstop.
+
+- **A delay that all share is not lateness.** Deadlines are put off by the leader's own lag, and for up to one second by delays that half of the fleet's recent answers show. An answer is timed when it reaches the leader, and not when the core thread takes it.
+- **Each tenant has a budget** while several jobs run. 64 requests pay for one hedge. Beyond 32 unpaid hedges, a request must be later and later to get one.
+
+A run is visited after an answer or at its next deadline, and costs nothing while it waits in the queue. When several jobs share over 32 workers, an answer that is on time causes no visit, and a late request is priced again only when its best offer could win. A hedge is offered to the chunk's key holders and a few drawn workers. The only pass over all workers is a census, whose period grows with the fleet.

@@ -31,3 +31,24 @@ With four times its capacity offered, the case of keys in `scripts/overload-stor
 **Cost.** Under strain, keys use the coordinators' links, and with cells those coordinators lead too. We have not tried that on separate machines. The model has no such second source.
 
 **Tests.** `a_strained_garage_is_asked_for_slices_and_for_no_keys` in the lab's `gateway/standbys.rs`. `slow_marks_keep_keys_off_the_bucket_and_one_stall_does_not` replaces a test in the scheduler's `keys.rs`. It holds the same ratio for downloads from the bucket, and now also limits all downloads.
+
+## The budget today
+
+Keys come from [standby coordinators or the bucket](../docs/workers.md#the-connection), whose links all downloads share. So while a cell has several jobs, and for 10 s after, it has a *budget* for keys in flight: 1 MiB for each worker, and at least 64 MiB.
+
+| budgets spent | what stops |
+|---|---|
+| 0.5 | Topping chunks up to their copies. |
+| 1 | Giving a chunk, a hedge or a trial to a worker without the keys, if another has them. |
+| 2 | Fetching for a new job whose chunks have no holder, or only busy ones. Unless it has the earliest turn, the job waits, for 30 s at most. It stops waiting once all downloads together are 5 s behind one `--slowest-link-mbit`, unless the bucket is strained. |
+
+A chunk follows keys that are already on their way. These metrics, each `shardproof_NAME_total`, show what is fetched:
+
+| name | counts |
+|---|---|
+| `cold_requests`, `awaited_key_bytes` | Requests whose workers lacked keys, and those keys. |
+| `prefetched_key_bytes` | Keys ordered ahead of need. |
+| `fetched_key_bytes` | Keys of both kinds that have arrived. |
+| `slice_bytes` | Slices, including those that travel inside orders. |
+| `backstop_copies` | Copies of overdue requests. |
+| `served_bytes` | What each coordinator has sent to workers, `as` a standby or the leader. The rest came from the bucket, or inside orders. |

@@ -62,3 +62,12 @@ Only `taped-333` was run, so none was deleted. The median was 4.74 s with all.
 | wishes for keys | 4.90 |
 | seven tenths of a miss's penalty, in the layout | 4.90 |
 | moving queued requests to idle workers, in single runs | 0.3 s more |
+
+## The queue today
+
+The next job is let in when the fleet has memory for it, and under 150 ms of work in hand. That mark rises to 1.5 s while jobs wait beside idle workers. A request counts for 0.75 s at most, and a job that stands still beside an idle fleet counts for nothing.
+A tenant has at most 32 jobs and 8,192 chunks under way, and its lowest batch is let in early. Beyond 32 jobs in all, more are let in only while the leader keeps up.
+
+The leader is *full* while calls wait over 10 ms for its core thread, and that thread is 95% busy or the process uses 90% of its cores. The number of jobs under way then falls by an eighth each second, to no fewer than 32, and the earliest turns get the places. That holds for a tenant's lowest batch too.
+
+A worker does field work and stacked helpers before other MSMs, and otherwise serves the earliest turn first. An MSM that has begun pauses for up to 0.2 s for each such step, unless that is another tenant's later turn. At each barrier a job can also wait for one request that has begun, which [the price](../docs/chunks.md#the-price) bounds. When a job ends, its requests stop at once.

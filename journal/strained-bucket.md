@@ -78,3 +78,7 @@ The script passes in each, unchanged. These are single runs, at a load of 30 to 
 | slices, with `--coordinator-flags '--cells 3'` | 3.7 | 3.2 | 3.7 | 3.6 |
 
 The last row asks whether cells that share a store collapse, as on two stores. Three cells kept the rate of one, so we built no shared signal of strain. That is with eight workers, and not 1,000.
+
+## The rule today
+
+The bucket is strained while its marks take 0.3 s longer than four of its quickest. Packs of slices are then written as few as two at a time, and keys get no URLs. Both limits ease within 30 s.

@@ -48,3 +48,9 @@ A job whose workers are all back need not wait the 0.3 s for the rest of the fle
 In two runs latency rose six seconds after the store's member was killed, and we suspected Garage. In a third it was level before and after the kill, in a fourth it fell, and in a fifth it rose again. The machine had no idle core at those times.
 
 A last run had timers on time, at 3 batches a second with no straggler or churn. The median was 1.6 s, and stayed there after the member was killed. That blow paused proofs for 1.9 s, and the slowest batch took 3.2 s. A killed leader paused them for 2.0 s, and the slowest took 2.5 s. Chance alone leaves such gaps at that rate.
+
+## The wait today
+
+A new leader reads who is banned, who is proven and who has left, and measures costs again. It assigns nothing until workers have stopped arriving for 0.3 s.
+A run also waits for those whom its journal names, or else for all proven workers, unless those who are back have begun all its requests. Nobody waits for a worker that had left. After each arrival the wait is 20 s times the share that is still missing: at least one second, and at most ten in all. A job waits at most half of its tenant's [target](../docs/scheduling.md#shares-and-targets), or one second if this leader acknowledged it.
+Each worker lists up to 256 requests that it has answered or has in hand, and gets those back, even if it returns after that wait. So a change of leader repeats only the steps of stragglers that miss the wait. Any other chunk returns to the worker that last answered for it. Where the journal names nobody, a worker's own claim is heeded, up to twice its share.
