@@ -252,6 +252,7 @@ Several cite `scripts/figures`, which was last in adb0a20.
 | [packs](reviews/packs.md) | Did the single pack, the filter of statements and the relay's nodes hold on real processes? |
 | [gnark](reviews/gnark.md) | Could an independent search get a false proof from the gnark frontend? |
 | [fleet](reviews/fleet.md) | What did an independent test find in making way, the last resort and early blame? |
+| [newcomer](reviews/newcomer.md) | Can somebody who has not seen the project follow the tutorial, and find where three changes go? |
 
 ## Bugs
 
