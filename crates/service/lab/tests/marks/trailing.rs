@@ -93,13 +93,14 @@ async fn slow_marks_show_a_strained_bucket_though_no_barrier_waits_for_them() {
 async fn goes_on_after(site: &Site, damage: impl AsyncFnOnce(Id)) -> bool {
     let mut before = BTreeSet::new();
     site.lead(async |leader| {
-        let told = site.add_worker(&leader, 0, only_wires).await;
         // A term's first challenge waits for a mark.
         sleep(Duration::from_secs(1)).await;
         site.submit(&leader).await;
         if site.policy.rules.mark_lag > 0 {
             treat_marks(site, Fate::Refused(0));
         }
+        // Only now, or the mark of the acknowledgement could hold the first barrier too.
+        let told = site.add_worker(&leader, 0, only_wires).await;
         eventually(async || requests(&told).iter().any(|it| it.query.name() != "wires")).await;
         before = runs(&told);
     })
