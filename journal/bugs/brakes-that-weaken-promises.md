@@ -77,4 +77,6 @@ A pack now stays in memory until its write has ended, and stored ones have a thi
 
 In the second run the leader read no slice from the bucket. The two changes were not run apart. Under a lasting overload a call may now wait for minutes, until its tenant's queue is full. Our client repeats it, and waits twice as long each time.
 
+The cases of CPU and of keys pass too, in one run of 50 s each. With eight in flight they made 4.30 and 4.60 proofs a second, and with four times that offered 4.35 and 4.72.
+
 The test is `uploads_beyond_what_the_bucket_takes_are_not_refused_and_starve_no_job_that_runs`.
