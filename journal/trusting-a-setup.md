@@ -27,3 +27,18 @@ against a published hash. The table is one line for each, in `verifier/src/setup
 halo2 gives no sign that a circuit has dropped its constraints. So the import refuses the two symptoms: advice with no gate, and a public input that nothing reads. Lookups do not count as gates,
 since halo2-base enables some on every row in any stage. A circuit that loses only *some* of its constraints is not noticed.
 Our own test circuit had a free public input on purpose, which is why there is a way to opt out.
+
+## What is checked
+
+`setup --ptau` writes nothing unless all of this holds:
+
+- The file is whole, for BN254, large enough, and lists a contribution. Its secret is not 0, 1 or −1.
+- Each point that is used is in its group, and the first of each group is the generator.
+- Each power in G1 is the secret times the one before, by one pairing check under fresh random weights of 128 bits.
+- Each power in G2 that a key may hold matches the same power in G1.
+
+A setup file may come from somebody else, so `keygen` and the coordinators check again, under either scheme, every point that a key depends on. A file with a planted
+point keeps its `τ·H`, but makes no key. Under PST the id covers all the secrets that a key has, so it depends on the size: `ceremony verify --srs` lists it for each.
+
+Points that are not used, and the contributors' own proofs, are only hashed. `snarkjs powersoftau verify` checks those.
+The tests use files that snarkjs made, and [the smallest of Hermez](../tests/ceremony/README.md).
