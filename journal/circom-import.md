@@ -71,3 +71,12 @@ In `plain`, a linear constraint of `k` variables takes `max(1, k − 2)` rows. A
 
 `cargo test --release -p shardproof --test circomlib -- --nocapture` prints the last three columns. In those layouts, prefer `--O1`: `--O2` has fewer constraints but longer ones.
 In `quintic`, Poseidon and SHA-256 take as many rows under either, to within 3%.
+
+## Addresses
+
+| address | variable |
+|---|---|
+| 0 | circom's constant, which must be 1. No gate reads it. In a cell, 0 means "unused" |
+| 1 … p | the public values, each with at least one cell |
+| up to the witness's length | private values |
+| beyond | partial sums of the circom conversion, each defined by its first row, with the coefficient −1 |

@@ -48,3 +48,22 @@ if a gate read the same cell. The price is that a later assignment may not put a
 
 halo2-axiom caps a circuit's degree at 5 unless `MAX_DEGREE` or `set_minimum_degree` says otherwise, and `MockProver` then panics on the hash in a row, which has
 degree 6. The import does not read that cap.
+
+## What becomes of each part
+
+| in halo2 | here |
+|---|---|
+| cells that copy constraints tie together | one variable |
+| a gate on a row where it is enabled | one row, whose cells are the variables that it queries, at any rotation |
+| constraints that are enabled on the same rows and share a cell | one gate, so that the cell can be local |
+| gates that differ only in their columns, as halo2-base's do | one gate |
+| a selector, or any fixed value that is the same wherever the gate is enabled | a constant of the gate |
+| a copy of a fixed cell | a variable, and one row that binds it to the constant |
+| a lookup, of any expressions, into fixed columns | a lookup, in a gate's row if there is room |
+| a table | its distinct entries, a row each |
+| an advice cell that nothing assigns or copies, and an instance column after its values | the constant 0, as `MockProver` has it |
+
+A constraint is *enabled* on a row if it still depends on a cell once that row's fixed values are put in, so a gate needs no selector.
+Where it reads only constants, the importer evaluates it, and refuses the circuit if it fails. Rows that halo2 leaves empty cost nothing here.
+
+Rows follow halo2's, one group of columns after another, and a lookup goes beside the gate that makes its value. So few variables cross chunks.

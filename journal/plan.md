@@ -33,3 +33,19 @@ and put it together by decoding it, and the decoder refuses another version, as 
 
 **The price.** Workers and coordinators of the two versions do not work together, and a lie in a journal from before the upgrade
 cannot be convicted, since its signature is over the old request.
+
+## The checks of a chunk
+
+The symbols are those of [the chunk function](../docs/chunks.md).
+
+When a proof fails, `diagnose` says which chunks to replay. It checks each chunk alone, with no MSM over its rows.
+
+1. **Opening.** Its shares open its own commitments to its own table. The key's commitments count in group 0 only.
+2. **Sum-check.** Its grids lead from zero, and from its helpers' sums, to its table. With lanes, `G`, `Q` and `H` are followed separately, or a lie in the lanes could hide in a sum.
+3. **Evaluation.** The wires and the key's columns in its table are those of the true inputs. With no `rounds`, the whole table is compared.
+
+A failed check names a chunk, and only replay convicts a worker. Whoever foresees `α` can fit a sum to a false helper and pass all three.
+So if replay finds no lie, a second pass recomputes each chunk's answer at the barrier after `helper`. If that finds none, the witness is inconsistent.
+The checks fix a helper only at `ρ`, so its commitment may not fit another worker's `open`.
+
+Under powers of tau, a chunk's opening check is that its fold gives its value; that the fold at `ξ` is its remainders' value; and that `e(C − Σ g_i·τ^i·G + ξ·Q, H) = e(Q, τ^b·H)` for its own terms.

@@ -104,3 +104,24 @@ Both versions shared one core of a very busy Zen 4, so a figure may be off by a 
 ## Twenty million constraints
 
 On 1907ffe, `convert --layout quintic` took 24 s and 4.05 GiB for the benchmark's 19.9 million constraints of `payments`. That is one run on eight cores. The aims were 90 s and 4 GiB.
+
+## The passes
+
+Constraints are sorted by their highest wire, and cut into windows of at most 2^17 constraints and 2^20 terms. Each window is converted on one thread, so the result does not depend on the number of threads.
+A wire may be eliminated only if it is not public and no other window has it.
+
+| pass | what it does |
+|---|---|
+| factors | Multiplies each constraint out. A long factor gets a new variable. A constraint that says that a variable is a bit is set aside. |
+| constants | Puts in each value that is constant. |
+| powers | Eliminates `x²` and `x⁴` where they serve only `x⁵`. |
+| spans | Eliminates the linear state between fifth powers, and takes the basis of shortest equations. In a Poseidon of width `t`, each S-box's input then follows from the `t` before it. |
+| differences | For gnark alone: writes a long sum as an earlier one plus the terms in which they differ. |
+| words | Names each sum `Σ 2^i·bᵢ` that several equations share. |
+| inlining | Eliminates any variable with which that saves a row or a cell. |
+| chains | Cuts long equations into rows that hand a partial sum on. A term that is a function of three variables, such as an XOR, is worked out in the row that adds it. |
+| seating | Keeps each variable to one column where it can, and checks bits in rows that have them anyway. |
+
+## Running the forger
+
+The check reads the finished rows with random values in their unused cells. The tests also set a forger on random systems, who chooses the unused cells and every new variable. `SHARDPROOF_SYSTEMS=30000 cargo test --release -p shardproof-circuit --test r1cs quintic` runs a longer search.

@@ -38,3 +38,8 @@ It spares the shards of all active circuits, and those that evidence names, sinc
 - A restore that loses the `retired/` record brings the circuit back, and reports its shards as lacking.
 
 The tests are `api/retiring.rs`, and `retiring_frees_a_place_at_once_and_the_room_once_the_shards_are_deleted` in the core's `quota.rs`.
+
+## What stays in the bucket
+
+Shards that another circuit or any evidence needs stay in the bucket, as do the bases, which all circuits of one size share.
+A shard that is registered again within a week is stored twice, so that a delete which lands late cannot lose it.

@@ -92,3 +92,13 @@ So lots should go. First the leader calculates every stated batch itself, by `ca
 
 The slicer checks every gate, so it reads every value, chunk by chunk, while the tape makes them in the circuit's order of evaluation. Feeding one from the other needs either all values in memory, as now, or a slicer that trusts the tape and takes only the given values.
 The second gives up the check above, and a worker would silently repair a wrong derived value. What is left is to keep the values in lanes and in Montgomery's form, and to check the gates 16 witnesses at a time. That is a second form of `Witness` through all of the slicer, and [came later](interleaved-witnesses.md).
+
+## Where traces run
+
+| where | the trace | the tape |
+|---|---|---|
+| `prove`, `submit` | A locked child, which goes on for some seconds after the command has ended. Up to 4 GiB. | In `--cache`, under `compiled/`. It is used only if nobody else can write there. Keep that folder between commands. |
+| the Rust client | A thread of your program. | Likewise. |
+| a leader | A locked child, one at a time. Up to a quarter of `--calculator-memory-mib`, beside that. | In memory. All its tapes take as much again. |
+
+Standbys compile every calculator as soon as it is registered, so no batch waits for that after a takeover. They keep as many as a leader does: 256, or 1.5 GiB of machine code.
