@@ -31,3 +31,14 @@ Two mistakes were found by reading, before any test showed them. At the fee cap 
 have been sent again with the whole cap as its tip. And a backlog whose estimate was just under EIP-7825's limit would have been refused for ever, once a tenth was added.
 
 We take alloy's small crates and not `alloy` itself, with no contract bindings, fillers or subscriptions.
+
+## Details that its page leaves out
+
+- It acts on a new proof at once. While nothing happens it looks at the chain less often: down to every 2 s while a proof is not accepted, and otherwise every 30 s.
+- It repeats a call that a node has rate-limited a second later. The pause after a failed transaction doubles each time.
+- It prints no line for a span that it finished with its batches' own proofs.
+- A span that a restore gave up needs no rewind if one new span has just its batches, which `span --until` can arrange. If a lost batch comes again in any other way, the relay stops.
+- If another statement in a span's place ends at an unknown root, it may be a longer span. The relay then warns until the service has enough batches to tell.
+- If a restore loses the span before `--from`, a running relay reads all spans.
+- With `--json`, an accepted batch's line has its `transaction` and `block` if it was mined while the relay ran, and a span's `batches`.
+- It exits with 2 if a node is on another chain than `--chain-id` at the start, and uses none that is later.

@@ -32,3 +32,9 @@ A second search adds archiving. It then restores each of its 11,000 states besid
 Its stand-in for the leader's search of the archive knows each span's batches, so `spans/going_on.rs` tests the real one. Neither search has a clock.
 
 Each takes under two minutes of CPU, spread over all cores.
+
+## Rules that a tenant need not know
+
+- To know a repeat, each leader reads a tenant's first archived job, and all that [format 8](../CHANGELOG.md#formats) or an earlier one archived. While it cannot read one of those, each batch is a span by itself, and its log names the job. That ends once [the job is mended, or given up](../docs/damage.md).
+- While the store says that it is full, the tenant that keeps the most loses the older half every 10 s. If it only fails every write, that takes five minutes.
+- With only spans, a batch whose span has not begun by half its deadline gets its own proof, so keep `--max-wait` below that. One with under half the others' deadline gets it even during its span, and at once if the span looks too slow for it.

@@ -71,3 +71,23 @@ A proof vouches for sums, so errors that cancel exactly are paid unless somethin
 Every worker whose pay depends on a sample gets one. Audits run one at a time, so a tenant who keeps cancelling can keep the leader busy with one replay, and no more.
 A sample counts as its chunk's rows, and each tenant has an allowance of 2^24 rows, which refills at 2^15 a second. The tenant with the most allowance left is audited first.
 Answers that are paid without a sample get one only while the allowance lasts, and at most one for every eight chunks. A new leader starts with full allowances.
+
+## Audits today
+
+A verified proof vouches for its `used` answers, and for a `redone` answer whose chunk passed blame's checks, if the helper sums of its attempt cancel. Nothing vouches for other `redone` answers, or for a run that ends unproved.
+
+Before such a receipt the leader *audits* the run. It first replays the chunks that fail a check. A false answer convicts its worker.
+
+- **In a run with no proof,** it then replays every answer, so no false one is paid. That costs what the workers spent. Unless it is under a core-second, it uses only idle time, on at most a quarter of the leader's cores, and a new leader goes on where the last one stopped. So the receipt of a large run can take minutes, or longer on a busy leader, and that of a later proof of the same batch follows it.
+- **In a proved run,** it draws one of each worker's unvouched answers, costly steps more often, and replays it. No worker can foresee the draws. A true one leaves the worker its credit. Errors that cancel exactly are paid, since they leave the proof valid.
+
+The audit also [finds liars who hid behind a convict](bugs/liar-hides-behind-a-convict.md), and finishes any blame that a change of leader cut short. No job waits for it, but the run's receipt does.
+
+Audits run one at a time. Each tenant has an allowance of 2^24 sampled rows, which refills at 2^15 a second, and the tenant with the most left is audited first. Replays on idle cores hold up no audit, and go to the tenants in rotation.
+A run keeps its journal and its witness until then. So once 256 to 1,024 of a tenant's runs wait for idle cores, by their size, its new jobs stay queued until one has been replayed.
+
+## Audits that lack an input
+
+A damaged key is recalled from any worker that has it, now or later. The run's receipt waits for it, and so does that of a later proof of its batch or statement.
+The run's workers keep a slice until the audit, and its recall lasts at most 30 s. After that only an unproved run's receipt waits for the same witness.
+A slice that only gives errors holds up its own run's receipt for at most a day, and then counts as lost.

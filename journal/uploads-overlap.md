@@ -20,3 +20,7 @@ An upload is heavy once it has sent 256 KiB more than two bytes a gate, and slow
 99% were acknowledged within 1.11 to 1.41 s, where they took 2.02 to 4.56, [together with the single pack](one-pack.md#what-it-gains). The median hardly moved, so we take that for this change's gain.
 
 **Taped tenants sleep where real ones slice,** so overlap is free there. A tenant whose cores are full gains nothing, and its first batch can end up to 1.3 s later: it has a third of the machine for two seconds. We did not time real tenants.
+
+## The rule
+
+Up to three of a tenant's uploads go together, in batch order. One goes alone once it has taken two seconds, or if it or the last one has sent over two bytes a gate, as whole files do. Later ones are then `held`, though each still takes a step every 20 s. An upload that is silent for a second holds up no other, and one below 250 KB/s does so only part of the time.

@@ -81,3 +81,9 @@ Blame then needs nothing new, and a new leader finds the same. Convicting after 
 | **Let the audit draw them with the samples that are left, and pay them unless it convicts** | Chosen. |
 
 So this lie is now a risk and not a sure gain, but it is not always caught. It takes every other chunk's answers, which cost more than it saves. A job with false wires now uses its one sample for every eight chunks.
+
+## The three notes
+
+An `accepted` note has the costs in its `terms`, and one comes each second while the run goes on.
+A `payslip` comes within a second or two of the receipt, or when the worker returns. The `first_receipt` of its `terms` holds the receipt's `began`, or zero.
+A `closed` note also names the receipt at which the cell's feed ends.
