@@ -49,3 +49,8 @@ So if replay finds no lie, a second pass recomputes each chunk's answer at the b
 The checks fix a helper only at `ρ`, so its commitment may not fit another worker's `open`.
 
 Under powers of tau, a chunk's opening check is that its fold gives its value; that the fold at `ξ` is its remainders' value; and that `e(C − Σ g_i·τ^i·G + ξ·Q, H) = e(Q, τ^b·H)` for its own terms.
+
+## A chunk's opening under PST
+
+Under PST the points of chunk `k` are `eq(τ_0 … τ_{t−1}, x)·U`, where its *unit* `U = eq(τ_t … τ_{n−1}, k)·G` is their sum. So
+step 6 of [the verifier](../docs/protocol.md#7-the-verifier) holds for each chunk by itself, with `U` for `G` and `t` for `n`. That is how a failed proof is traced to a chunk.

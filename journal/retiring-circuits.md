@@ -43,3 +43,5 @@ The tests are `api/retiring.rs`, and `retiring_frees_a_place_at_once_and_the_roo
 
 Shards that another circuit or any evidence needs stay in the bucket, as do the bases, which all circuits of one size share.
 A shard that is registered again within a week is stored twice, so that a delete which lands late cannot lose it.
+
+Its calculator and its other shards are deleted once no backup is running. The keys leave the tenant's quota once the circuit's runs have their receipts and no registration needs them.

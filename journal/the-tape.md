@@ -102,3 +102,7 @@ The second gives up the check above, and a worker would silently repair a wrong 
 | a leader | A locked child, one at a time. Up to a quarter of `--calculator-memory-mib`, beside that. | In memory. All its tapes take as much again. |
 
 Standbys compile every calculator as soon as it is registered, so no batch waits for that after a takeover. They keep as many as a leader does: 256, or 1.5 GiB of machine code.
+
+## circomlib's SHA-256
+
+`Sha256(1024)` takes 63 ms of CPU a witness in WebAssembly. Its tape takes 0.5 with IFMA and 0.7 with AVX2 at 16 at once, or 3.3 one by one, and its trace 330. The machine was busy. A slow tape rests while it leaves most inputs to the WebAssembly.
