@@ -267,3 +267,9 @@ The ninth run's three leads have been followed, on one machine and in the model:
 
 **With real links, does a quarter of the fleet now keep 99% within 10 s? And what does a batch cost the stores' and the coordinators' machines, program by program?** The ninth run could not split that cost from the tunnels', and it decides whether the whole can be carried.
 One machine has neither the links nor a fleet's keys. [`bench-target`](../deploy/bench-target) now plays each machine's part, and gives a quarter of the fleet a quarter of the liars.
+
+## The eleventh question
+
+The quarter misses for want of the workers' CPU, so the whole fleet would too, and would say little else.
+**Do three coordinators and one store, on their own machines, carry the whole target's count of jobs, requests and tenants through the outages?** The taped load has no links, and shares one disk and one kernel.
+The same 256 workers can answer, if each batch has an eighth of the gates in as many chunks.
