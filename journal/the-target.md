@@ -268,8 +268,57 @@ The ninth run's three leads have been followed, on one machine and in the model:
 **With real links, does a quarter of the fleet now keep 99% within 10 s? And what does a batch cost the stores' and the coordinators' machines, program by program?** The ninth run could not split that cost from the tunnels', and it decides whether the whole can be carried.
 One machine has neither the links nor a fleet's keys. [`bench-target`](../deploy/bench-target) now plays each machine's part, and gives a quarter of the fleet a quarter of the liars.
 
+**The quarter still misses, and now only for want of the workers' CPU.** Again no machine had IFMA. ef156e3f ran with one cell, and the machines of the ninth question. A second run on the same machines had half the rate, which leaves them as busy as IFMA would. Every proof verified, blame was exact, and this time Garage died with etcd's leader.
+
+| | the ninth: 3.75 a second | 3.84 a second, for 180 s | 1.92 a second, for 200 s |
+|---|---|---|---|
+| Batches; tenants | 1,125; 16 | 691; 16 | 384; 8 |
+| Within 10 s | 3.9% | **68%** | **99.7%** |
+| That of the worst tenant; the best | | 35%; 85% | 97%; 100% |
+| Median; 99%; the slowest, s | 15.6; 58; 66 | 8.8; 18.1; 21.8 | 4.7; 8.2; 10.2 |
+| The median of `payments`; of `sha256` | 15.1; 46.5 | 8.6; 11.6 | 4.6; 6.0 |
+| Spoiled, and their median | 53; 20.3 s | 6; 15.3 s | 4; 7.5 s |
+| Upload; `wires`; `open`; other barriers; between them, s | 1.7; 3.5; 1.8; 2.7; 0.65 | 1.1; 2.6; 1.4; 2.1; 0.33 | 0.8; 1.4; 0.9; 1.3; 0.20 |
+| Busy cores of a workers' machine's eight: at 20; 80; 180 ms | 7.4; 7.0; 6.4 | 6.6; 6.0; 4.5 | 3.9; 2.6; 1.2 |
+| The workers' core-seconds for a batch | 61 | 49 | 50 |
+| MB a batch that the workers' machines received | about 85 | 18 | 12 |
+| Busy cores of the three coordinators; those of our program | 6.5 | 5.3; 3.4 | 3.4; 1.8 |
+| Of one live store's machine: all; Garage; etcd; the tunnel's programs | about 2.4 | 1.45; 0.55; 0.24; 0.40 | 0.96; 0.28; 0.21; 0.27 |
+| The most cores that a host withheld, on average | 0.5 | 1.6 | 1.3 |
+
+The columns differ in more than the code: the ninth had other hosts, four times the liars for each batch, and no dead Garage. Our kernels gained a tenth at most, so some of the fall from 61 to 49 is the hosts'.
+
+- **The limit** for `payments` here is about 3 s: 0.6 of slicing and upload, 1 for a chunk, and ten round trips of 80 to 180 ms. A lone batch took 2.8 to 5.4 s. At half the rate the median is 1.6 times the limit, and at the full rate three times.
+- **At the full rate batches wait at workers.** In the last 40 s, with no outage, the median was 7.4 s, and 98% were in time. Each outage stops the one cell for about 3 s, and a fleet that is three quarters busy needs 20 to 30 s to catch up.
+- **The workers' time is arithmetic.** In a profile of one machine, the AVX2 field routines had over three quarters of the samples, most of them in the products that an MSM uses. No hashing, signing or decoding stood out.
+- **Making way worked:** the starved leader resigned after 4.6 and 3.8 s. In the first run its heir's host withheld a third of its time, and the heir made way too, 19 s later. The slowest batches met both changes.
+- **The kill cost the second run 6.5 s with no proof,** though a leader was elected in 0.6 s. Only a few batches were under way, and we did not trace it.
+
 ## The eleventh question
 
 The quarter misses for want of the workers' CPU, so the whole fleet would too, and would say little else.
 **Do three coordinators and one store, on their own machines, carry the whole target's count of jobs, requests and tenants through the outages?** The taped load has no links, and shares one disk and one kernel.
 The same 256 workers can answer, if each batch has an eighth of the gates in as many chunks.
+
+**They do.** ef156e3f ran with three cells and 64 tenants, at 15 batches a second for 150 s, with `--gates 2^22 --chunk-size 2^10`. That gave `payments` 61 chunks where the target has 39, and nine barriers. It had a quarter of the target's liars and sessions, and under a third of its slices' bytes.
+
+| | |
+|---|---|
+| Batches; within 10 s | 2,250; all |
+| Median; 99%; the slowest, s | 3.8; 8.0; 9.5 |
+| The longest time with no proof | 0.9 s |
+| Between barriers, for a whole job | 0.5 s |
+| Busy cores of the three coordinators; those of our program | 9.3 of 24; 6.3 |
+| Of one live store's machine: all; Garage; etcd; the tunnel's programs | **2.7 of 4;** 1.1; 0.4; 0.8 |
+| The most cores that a host withheld: of a coordinator; of workers | 0.8; 2.3 |
+
+- **The stores' machines would be next.** Between the tenth question's two rates, a full-size batch added 0.25 core-seconds to each. Fifteen a second would then take about 4.3 cores of 4, of which a quarter is the tunnels'. That is a line through two points, with one cell.
+- **Garage logs an error for each block that a dead node lacks:** 13,000 in 100 s on each survivor.
+
+The three runs took 120 core-hours. [results/target](../results/target) has them. The whole fleet was not run, since on such hosts its result is known to be a miss.
+
+What to try, in this order:
+
+1. Cut the workers' CPU without IFMA. At 40 core-seconds a batch the fleet would be 60% busy. Twelve barriers [would give back 6 to 8%](workers-cpu.md), and a busy fleet could choose them. The rest must come from the MSM.
+2. Cut a batch's bytes and PUTs in the store: marks, and the two copies of each proof.
+3. Make a change of leader cost a busy cell less than 3 s.
