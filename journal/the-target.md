@@ -289,10 +289,10 @@ One machine has neither the links nor a fleet's keys. [`bench-target`](../deploy
 The columns differ in more than the code: the ninth had other hosts, four times the liars for each batch, and no dead Garage. Our kernels gained a tenth at most, so some of the fall from 61 to 49 is the hosts'.
 
 - **The limit** for `payments` here is about 3 s: 0.6 of slicing and upload, 1 for a chunk, and ten round trips of 80 to 180 ms. A lone batch took 2.8 to 5.4 s. At half the rate the median is 1.6 times the limit, and at the full rate three times.
-- **At the full rate batches wait at workers.** In the last 40 s, with no outage, the median was 7.4 s, and 98% were in time. Each outage stops the one cell for about 3 s, and a fleet that is three quarters busy needs 20 to 30 s to catch up.
+- **At the full rate batches wait at workers.** In the last 40 s, with no outage, the median was 7.4 s, and 98% were in time. A change of leader stops the one cell for up to 3.3 s, and a fleet that is three quarters busy needs 20 to 30 s to catch up.
 - **The workers' time is arithmetic.** In a profile of one machine, the AVX2 field routines had over three quarters of the samples, most of them in the products that an MSM uses. No hashing, signing or decoding stood out.
 - **Making way worked:** the starved leader resigned after 4.6 and 3.8 s. In the first run its heir's host withheld a third of its time, and the heir made way too, 19 s later. The slowest batches met both changes.
-- **The kill cost the second run 6.5 s with no proof,** though a leader was elected in 0.6 s. Only a few batches were under way, and we did not trace it.
+- **The second run's 6.5 s with no proof** at the kill is mostly chance. One batch was live, and it took 6.6 s. A leader was elected in 0.6 s, and all workers had joined 0.2 s later.
 
 ## The eleventh question
 

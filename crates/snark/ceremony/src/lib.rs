@@ -1,6 +1,6 @@
 //! Setups whose secrets nobody knows if one participant is honest. [`import_ptau`] takes one from a
 //! public ceremony. The rest is a ceremony of our own, for multilinear KZG:
-//! `docs/ceremony.md` has the argument and what it assumes.
+//! `journal/ceremony.md` has the argument and what it assumes.
 //!
 //! The secrets are `τ_0 … τ_{n−1}`. A ceremony's file holds the *chain* of all contributions so
 //! far and the *table* of monomials, `M[i] = Π_{j ∈ bits of i} τ_j · G`. A participant multiplies

@@ -7,7 +7,7 @@
 //!
 //! Each window of constraints becomes a system of equations, which is simplified and cut into rows.
 //! The passes are heuristics. Soundness rests on [`check`](super::check), which follows their every
-//! move, and on [`windows`]. `docs/quintic.md` explains them.
+//! move, and on [`windows`]. `journal/quintic-rows.md` explains them.
 //!
 //! **The output is frozen.** A verifying key follows from it, so a better heuristic is a new layout.
 
