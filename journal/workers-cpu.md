@@ -57,12 +57,14 @@ A table of 64 rows would allow widths 2, 2, 3, with a quarter fewer points. By a
 ## Pay
 
 Weights ignored a grid's width, so three wide grids would have earned half of what five narrow ones did. They are now paid by their points.
+At first that raised some narrow grids too, by up to a half. A new worker then found an honest 507f417b service's notes too low, and `earnings` told it to leave.
+So only a grid with twice the points of a single first round is paid more, since no earlier version plans one for our layouts. That underpays the last grid, by under 1% of a batch.
 
 | ns a row with IFMA, sixteen lanes | `wires` | `lanes` | `helper` | `rounds` | `fold` | `open` |
 |---|---:|---:|---:|---:|---:|---:|
 | `payments`, measured | 12,709 | 1,297; 661 | 782 | 1,546; 1,675; 374 | 146 | 9,217 |
 | `poseidon`, measured | 11,567 | 1,512; 646 | 700 | 1,342; 1,507; 326 | 129 | 8,604 |
-| the weight | 32,000 | 1,864; 616 | 790 | 1,614; 1,257; 179 | 248 | 15,200 |
+| the weight | 32,000 | 1,864; 616 | 790 | 1,614; 1,257; 115 | 248 | 15,200 |
 
 `wires` and `open` were too high before, and **we left them so**. A receipt is drawn up by the current weights, also for a run whose notes an earlier version signed, so a lower weight would give its workers a true claim against an honest service.
 Lowering one takes a version of the weights in each run's record.

@@ -35,9 +35,10 @@ fn a_plan_describes_each_barrier_of_an_attempt() {
     }
 }
 
-/// A run that an earlier version began has promised its workers that version's costs.
+/// A run that an earlier version began has promised its workers that version's costs. With less they
+/// would have a claim, and with more a newer worker would find those promises too low.
 #[test]
-fn wide_grids_are_paid_more_and_no_barrier_less_than_earlier_versions_promised() {
+fn wide_grids_are_paid_more_and_narrow_ones_what_earlier_versions_promised() {
     let relation = R1csLayout::Quintic.relation();
     let costs = |widths: &[u8]| {
         let outline = Outline {
@@ -51,6 +52,32 @@ fn wide_grids_are_paid_more_and_no_barrier_less_than_earlier_versions_promised()
     };
     let (narrow, wide) = (costs(&[1, 1, 1, 2, 3]), costs(&[2, 3, 3]));
     let promised = [262_144, 15_270, 5047, 6472, 3793, 3793, 3793, 3793, 943, 9, 2032, 124_519];
-    assert!(narrow.iter().zip(promised).all(|(&cost, promised)| cost >= promised), "{narrow:?}");
+    assert_eq!(narrow, promised);
     assert!(wide.iter().sum::<u64>() > narrow.iter().sum());
+}
+
+/// Earlier versions planned the rounds after lanes as those of one witness, and paid as much for them.
+#[test]
+fn lanes_change_no_cost_of_the_grids_that_earlier_versions_plan() {
+    for relation in R1csLayout::ALL.map(R1csLayout::relation) {
+        for (layout, log_chunk) in relation.layouts().zip((0..=20).cycle().skip(13)) {
+            let schedule = Schedule::few_barriers(log_chunk, layout);
+            let costs = |log_lanes| {
+                let width = layout.witnesses() as u8;
+                let plan = Plan::from(Outline {
+                    scheme: Scheme::Powers,
+                    log_chunk,
+                    schedule: schedule.clone(),
+                    stacking: Stacking {
+                        witnesses: u16::from(width) << log_lanes,
+                        width,
+                        log_lanes,
+                    },
+                    row: RowSize::new(&relation, layout),
+                });
+                plan.usual_costs()[plan.helper_barrier() + 1..][..schedule.0.len()].to_vec()
+            };
+            assert_eq!(costs(4), costs(0), "{schedule:?}");
+        }
+    }
 }
