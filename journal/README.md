@@ -253,6 +253,7 @@ Several cite `scripts/figures`, which was last in adb0a20.
 | [gnark](reviews/gnark.md) | Could an independent search get a false proof from the gnark frontend? |
 | [fleet](reviews/fleet.md) | What did an independent test find in making way, the last resort and early blame? |
 | [newcomer](reviews/newcomer.md) | Can somebody who has not seen the project follow the tutorial, and find where three changes go? |
+| [rows-kernels-and-width](reviews/rows-kernels-and-width.md) | Did gnark's fewer rows, the quicker chunk and width give any false proof or differing answer? |
 
 ## Bugs
 

@@ -57,8 +57,8 @@ A table of 64 rows would allow widths 2, 2, 3, with a quarter fewer points. By a
 ## Pay
 
 Weights ignored a grid's width, so three wide grids would have earned half of what five narrow ones did. They are now paid by their points.
-At first that raised some narrow grids too, by up to a half. A new worker then found an honest 507f417b service's notes too low, and `earnings` told it to leave.
-So only a grid with twice the points of a single first round is paid more, since no earlier version plans one for our layouts. That underpays the last grid, by under 1% of a batch.
+At first that raised some narrow grids too, by about a half. A new worker then found an honest 507f417b service's notes too low, and `earnings` told it to leave.
+So only a grid with twice the points of a single first round is paid more, since no earlier version plans one. That underpays the last grid, by under 1% of a batch.
 
 | ns a row with IFMA, sixteen lanes | `wires` | `lanes` | `helper` | `rounds` | `fold` | `open` |
 |---|---:|---:|---:|---:|---:|---:|
