@@ -232,6 +232,7 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [After a lost bucket, a rollup's relay of spans stops](lost-batches-stop-a-relay-of-spans.md)
 - [After a lost bucket the relay never posted again](lost-bucket-stops-the-relay.md)
 - [A liar escaped if every copy of its journal entry was destroyed](lost-entry-frees-a-liar.md)
+- [Pay came out of later pay if its whole history was lost](lost-history-is-another-services.md)
 - [A liar went free if its run's journal was given up](lost-journal-frees-a-liar.md)
 - [A lost cut key came back with another verifying key](lost-key-changes-the-layout.md)
 - [Pay whose receipt was lost twice came out of later pay](lost-receipts-swallow-later-pay.md)

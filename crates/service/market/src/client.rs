@@ -18,6 +18,15 @@ const TIMEOUT: Duration = Duration::from_secs(20);
 /// So many fit in one call.
 const RUNS_AT_ONCE: usize = 400;
 
+/// A payslip that the market's books may lack.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Reminder {
+    #[serde(flatten)]
+    pub payslip: SignedNote,
+    /// A note that accepts answers of the same run. It names the deployment, and a payslip only its history.
+    pub accepted: Option<SignedNote>,
+}
+
 /// One worker's pay, in wei.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Pay {
@@ -82,15 +91,23 @@ impl MarketClient {
     /// Shows the market those of this worker's payslips that its books lack. If it counts any,
     /// returns how long it may take to post them.
     pub async fn remind(&self, worker: Address, notes: &[SignedNote]) -> Result<Option<Duration>> {
-        let payslips = Vec::from_iter(notes.iter().filter_map(|it| match &it.note.says {
-            Says::Payslip(payslip) if it.note.worker == worker => Some((it, payslip.earned())),
-            _ => None,
-        }));
+        let (mut payslips, mut accepted) = (Vec::new(), BTreeMap::new());
+        for signed in notes.iter().filter(|it| it.note.worker == worker) {
+            match &signed.note.says {
+                Says::Payslip(payslip) => payslips.push((signed, payslip.earned())),
+                Says::Accepted(_) => _ = accepted.insert(signed.note.job.run, signed),
+                Says::Closed(_) => {}
+            }
+        }
+        // Those with such a note vouch for the others of their history.
+        payslips.sort_by_key(|(it, _)| !accepted.contains_key(&it.note.job.run));
         let runs = Vec::from_iter(payslips.iter().map(|(it, _)| it.note.job.run));
         let (counted, mut wait) = (self.counted(worker, &runs).await?, None);
         for (signed, earned) in payslips {
             if counted.get(&signed.note.job.run).unwrap_or(&Some(0)).is_some_and(|it| it < earned) {
-                let request = self.http.post(format!("{}/v1/payslips", self.url)).json(signed);
+                let accepted = accepted.get(&signed.note.job.run).map(|&it| it.clone());
+                let reminder = Reminder { payslip: signed.clone(), accepted };
+                let request = self.http.post(format!("{}/v1/payslips", self.url)).json(&reminder);
                 wait = wait.or(self.call(request).await?);
             }
         }

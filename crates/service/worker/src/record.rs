@@ -60,12 +60,16 @@ pub fn read_record(path: &Path, bytes: u64) -> io::Result<Vec<Entry>> {
     entries(path, bytes)?.collect()
 }
 
-/// All of a record's payslips.
+/// All of a record's payslips, and for each run the first note that accepts answers.
 pub fn read_payslips(path: &Path) -> io::Result<Vec<SignedNote>> {
-    let mut notes = Vec::new();
+    let (mut notes, mut accepted) = (Vec::new(), BTreeSet::new());
     for entry in entries(path, u64::MAX)? {
         if let Entry::Note(signed) = entry?
-            && matches!(signed.note.says, Says::Payslip(_))
+            && match signed.note.says {
+                Says::Payslip(_) => true,
+                Says::Accepted(_) => accepted.insert(signed.note.job.run),
+                Says::Closed(_) => false,
+            }
         {
             notes.push(*signed);
         }

@@ -24,7 +24,8 @@ pub async fn await_notes(member: &Member, kind: &str, count: usize) {
 }
 
 /// The worker has collected for two runs, of which the service has lost one. Returns the pay for each.
-async fn lose_a_paid_receipt(stage: &Stage) -> (Member, Process, U256) {
+/// With a `whole_history`, that run came after an earlier restore of the same backup.
+async fn lose_a_paid_receipt(stage: &Stage, whole_history: bool) -> (Member, Process, U256) {
     let member = stage.enrol("worker").await.unwrap();
     let (worker, coordinator) =
         (stage.start(&member, None).unwrap(), &stage.cluster.coordinators[0]);
@@ -32,13 +33,19 @@ async fn lose_a_paid_receipt(stage: &Stage) -> (Member, Process, U256) {
     let each = stage.tally().await.unwrap()[&member.address];
     coordinator.process.kill();
     maintain(stage, "backup --out").await;
+    let restore = async || {
+        coordinator.process.kill();
+        fs::remove_dir_all(&coordinator.disk).unwrap();
+        maintain(stage, "restore --replace --accept-loss --from").await;
+    };
+    if whole_history {
+        restore().await;
+    }
     stage.prove(0).await.unwrap();
     assert_eq!(stage.collect(&member, each + each).await.unwrap(), each + each);
     await_notes(&member, "\"receipt\":1", 1).await;
     stage.market.kill();
-    coordinator.process.kill();
-    fs::remove_dir_all(&coordinator.disk).unwrap();
-    maintain(stage, "restore --replace --accept-loss --from").await;
+    restore().await;
     await_notes(&member, "\"closed\"", 1).await;
     (member, worker, each)
 }
@@ -47,7 +54,7 @@ async fn lose_a_paid_receipt(stage: &Stage) -> (Member, Process, U256) {
 async fn no_claim_stands_against_the_restored_feed_for_what_the_contract_has_paid() {
     let dir = Scratch::new();
     let stage = without_judges(&dir).await;
-    let (member, _worker, _) = lose_a_paid_receipt(&stage).await;
+    let (member, _worker, _) = lose_a_paid_receipt(&stage, false).await;
     stage.market.restart().unwrap();
     stage.collect(&member, U256::ZERO).await.unwrap();
     stage.tally().await.unwrap();
@@ -66,9 +73,18 @@ async fn no_claim_stands_against_the_restored_feed_for_what_the_contract_has_pai
 
 #[tokio::test]
 async fn pay_whose_receipt_the_books_have_lost_too_does_not_come_out_of_later_pay() {
+    lose_the_books_too(false).await;
+}
+
+#[tokio::test]
+async fn nor_does_that_of_a_history_of_which_no_receipt_is_left() {
+    lose_the_books_too(true).await;
+}
+
+async fn lose_the_books_too(whole_history: bool) {
     let dir = Scratch::new();
     let stage = without_judges(&dir).await;
-    let (member, worker, each) = lose_a_paid_receipt(&stage).await;
+    let (member, worker, each) = lose_a_paid_receipt(&stage, whole_history).await;
     fs::remove_dir_all(dir.path().join("market")).unwrap();
     stage.prove(1).await.unwrap();
     stage.market.restart().unwrap();

@@ -11,6 +11,7 @@ use axum::{Json, Router};
 use shardproof_protocol::{Address, Id, SignedNote, Ticket};
 
 use super::{Market, locked};
+use crate::client::Reminder;
 use crate::{Pay, Standing, Vote, Worker};
 
 /// No vote comes near it.
@@ -64,17 +65,18 @@ async fn runs(
 /// If the books lacked it, the answer is the least time between two posts, in seconds.
 async fn payslip(
     State(market): State<Arc<Market>>,
-    Json(signed): Json<SignedNote>,
+    Json(Reminder { payslip, accepted }): Json<Reminder>,
 ) -> Answer<Option<u64>> {
-    let is_staked = market.view().workers.contains_key(&signed.note.worker);
-    if !is_staked || !market.config.signers.contains(&signed.signer) || !signed.is_by(signed.signer)
-    {
+    let is_signed =
+        |it: &SignedNote| market.config.signers.contains(&it.signer) && it.is_by(it.signer);
+    if !market.view().workers.contains_key(&payslip.note.worker) || !is_signed(&payslip) {
         return Ok(Json(None));
     }
     if market.books.prices_after(market.view().payroll.root).map_err(unavailable)?.is_none() {
         return Err(unavailable(BEHIND));
     }
-    let is_news = market.books.recover(&signed.note).map_err(unavailable)?;
+    let accepted = accepted.filter(is_signed).map(|it| it.note);
+    let is_news = market.books.recover(&payslip.note, accepted.as_ref()).map_err(unavailable)?;
     Ok(Json(is_news.then_some(market.config.pay_every.as_secs())))
 }
 

@@ -16,7 +16,7 @@ use super::entries::{ENTRIES, Entries, find};
 use super::pricing::{IN_FORCE, in_force};
 use super::{Books, RUNS};
 
-/// Those of the receipts that were read. Another service may sign with the same key.
+/// Those of the receipts that were read or recovered. Another service may sign with the same key.
 pub(super) const HISTORIES: Table<[u8; 16], ()> = Table::new("histories");
 /// The latest [`Rebuild`], as JSON.
 const REBUILD: Table<(), &[u8]> = Table::new("rebuild");
@@ -59,8 +59,9 @@ impl Books {
     }
 
     /// Counts a payslip whose receipt the books may have lost, and says whether it did. The caller
-    /// has checked its signature.
-    pub(in crate::market) fn recover(&self, note: &Note) -> Result<bool> {
+    /// has checked the signatures. A restore can lose every receipt of a history, and then only a note
+    /// that `accepted` answers of the run shows whose it was.
+    pub(in crate::market) fn recover(&self, note: &Note, accepted: Option<&Note>) -> Result<bool> {
         let Note { worker, job, says: Says::Payslip(payslip), terms: Some(terms) } = note else {
             return Ok(false);
         };
@@ -72,7 +73,13 @@ impl Books {
             }
             let mut entries = Entries::open(&change)?;
             let mut entry = entries.get(run)?;
-            let is_ours = change.open_table(HISTORIES)?.get(terms.stamp.deployment.0)?.is_some();
+            let (mut histories, history) = (change.open_table(HISTORIES)?, terms.stamp.deployment);
+            // A deployment's id is that of its first history.
+            let deployment = accepted
+                .filter(|it| it.job.run == run && matches!(it.says, Says::Accepted(_)))
+                .and_then(|it| it.terms.as_ref())
+                .map_or(history, |it| it.stamp.deployment);
+            let is_ours = histories.get(history.0)?.or(histories.get(deployment.0)?).is_some();
             // An earlier version has it in the sums.
             let lacks_costs =
                 entry.receipt.is_none() && change.open_table(RUNS)?.get(run.0)?.is_some();
@@ -89,6 +96,7 @@ impl Books {
                 return Ok(false);
             }
             entries.put(run, &entry)?;
+            histories.insert(history.0, ())?;
             let settled = Settled { worker, run, cost, in_full: true, ..Settled::default() };
             self.add_file(&change, &json!({ "owed": [settled] }))?;
         }

@@ -336,18 +336,36 @@ fn a_payslip_counts_once_and_only_if_it_is_this_services_from_before_a_rebuild()
     let dir = tempfile::tempdir().unwrap();
     let books = started(dir.path(), 3);
     read(&books, 0.into(), &page(1, 0.into(), &[1])).unwrap();
-    assert!(!books.recover(&payslip(2, 0, 1)).unwrap());
+    assert!(!books.recover(&payslip(2, 0, 1), None).unwrap());
     books.adopt(POST, Prices::only(3)).unwrap();
     books.set_off(&[Id([9; 16])].into(), &[]).unwrap();
     let unstamped = Note { terms: None, ..payslip(2, 0, 1) };
     for note in
         [payslip(1, 0, 1), payslip(9, 0, 1), payslip(2, 5, 1), payslip(2, 0, u64::MAX), unstamped]
     {
-        assert!(!books.recover(&note).unwrap(), "{note:?}");
+        assert!(!books.recover(&note, None).unwrap(), "{note:?}");
     }
-    assert_eq!([(); 2].map(|()| books.recover(&payslip(2, 0, 1)).unwrap()), [true, false]);
+    assert_eq!([(); 2].map(|()| books.recover(&payslip(2, 0, 1), None).unwrap()), [true, false]);
     let from = books.place(0, u64::MAX).unwrap();
     assert_eq!(count(&books, from, &page(1, from, &[2]), 100).unwrap(), 3 * 20);
+}
+
+#[test]
+fn a_history_with_no_receipt_left_is_this_services_if_it_has_accepted_answers_of_one_run() {
+    let dir = tempfile::tempdir().unwrap();
+    let books = started(dir.path(), 3);
+    read(&books, 0.into(), &page(1, 0.into(), &[1])).unwrap();
+    books.adopt(POST, Prices::only(3)).unwrap();
+    let note = |run, history| payslip_of(run, history, 1, None);
+    let accepted = |run, deployment| Note {
+        says: shardproof_protocol::Says::Accepted(Vec::new()),
+        ..note(run, deployment)
+    };
+    for other in [accepted(2, 5), accepted(3, 0), note(2, 0)] {
+        assert!(!books.recover(&note(2, 5), Some(&other)).unwrap(), "{other:?}");
+    }
+    assert!(books.recover(&note(2, 5), Some(&accepted(2, 0))).unwrap());
+    assert_eq!([5, 6].map(|it| books.recover(&note(it, it), None).unwrap()), [true, false]);
 }
 
 #[test]
@@ -365,7 +383,7 @@ fn a_lost_receipt_has_the_price_of_its_time_and_not_of_its_number_or_its_payslip
         (5, 101_000, None, 10),
     ] {
         let before = earned(&books);
-        assert!(books.recover(&payslip_of(run, 0, at, began)).unwrap());
+        assert!(books.recover(&payslip_of(run, 0, at, began), None).unwrap());
         assert_eq!(earned(&books) - before, 10 * price, "run {run}");
     }
 }

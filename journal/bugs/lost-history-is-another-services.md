@@ -1,0 +1,15 @@
+# Pay came out of later pay if its whole history was lost
+
+**Found by.** `tests/pay/run.py --seed 1`, in its third act. 507f417b has it too.
+
+**How it showed.** The contract had paid for 42 runs of one worker. A restore lost their receipts, and the market then lost its books. `stake collect` brought none of them back, and `claim` said that all 42 were owed in full.
+
+**Cause.** A payslip names only its history. Another service may sign with the same key, so [the books take it back](lost-receipts-swallow-later-pay.md) only if they have read a receipt of that history. Here the backup was older than the history's first receipt, as it is whenever one backup is restored twice.
+
+**Fix.** A payslip is sent with a note that accepts answers of its run. That names the deployment, whose id is that of its first history. One such pair vouches for the whole history. An earlier market ignores the note.
+
+**Options.** The stores know the histories that they descend from, but a backup that is restored twice gives two of which neither knows the other. Taking any signed payslip would pay another service's work.
+
+**Limit.** If no receipt of the cell's first history is left either, the books cannot tell. That pay still comes out of later pay, and the worker's claim makes up for it.
+
+**Tests.** `nor_does_that_of_a_history_of_which_no_receipt_is_left`, and `a_history_with_no_receipt_left_is_this_services_…`.
