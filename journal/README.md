@@ -227,6 +227,7 @@ Several cite `scripts/figures`, which was last in adb0a20.
 
 | entry | the question |
 |---|---|
+| [no-lots-and-routines](reviews/no-lots-and-routines.md) | Do stored lots survive the upgrade, did the refactors change anything, and do routines give the WebAssembly's bytes? |
 | [tape](reviews/tape.md) | Does a tape give the WebAssembly's bytes, and what can its hints cost a leader? |
 | [known-bugs](reviews/known-bugs.md) | What did an independent review find in the fixes since 80150ee, and in the tests that changed? |
 | [rows-and-inputs](reviews/rows-and-inputs.md) | What was found in the quintic layout and the calculators? |
