@@ -24,7 +24,7 @@ pub struct RunAccount {
     pub is_paid: bool,
     /// Those that were paid by hand.
     pub claims: BTreeSet<Settled>,
-    /// Those of them that [count as paid in full](Settled::is_against_another).
+    /// Those of them that count as paid in full.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub against_another: BTreeSet<Settled>,
     /// What its first receipt left to a second one. Earlier versions did not say.
