@@ -52,7 +52,9 @@ class Nemesis(Faults):
                 self.record.add("harness-error", error=traceback.format_exc())
 
     def rehearse(self, folder):
-        c, node, env = self.cluster, self.cluster.drill, self.cluster.env
+        c, node = self.cluster, self.cluster.drill
+        # Each rehearsal is another service, which `span` would refuse if it remembered the last.
+        env = c.env | {"SHARDPROOF_CACHE": str(node.dir / "cache")}
         node.replace_disk(None)
         trial = ["--rehearsal"] * ("--rehearsal" in sh(SHARDPROOF, "restore", "--help").stdout)
         restored = sh(SHARDPROOF, "restore", *trial, "--from", folder, "--dir", node.dir / "data", check=False, env=env)
