@@ -74,6 +74,11 @@ impl Leader {
         KeyHold(&self.retiring, tenant)
     }
 
+    /// Whether any tenant's registration is under way here.
+    pub(crate) fn is_registering(&self) -> bool {
+        !self.retiring.claims().is_empty()
+    }
+
     /// Comes before the tenant's registration, if it has one, stores these blobs or relies on them.
     pub async fn claim_keys(&self, tenant: &str, blobs: Vec<String>) {
         let _no_deletion = self.retiring.key_blobs.read().await;

@@ -47,7 +47,13 @@ impl Node {
         }
         let (began, blobs) = (Instant::now(), self.blobs().without_laggards());
         let etcd = async { self.metadata.leader().await.map(|_| began.elapsed()) };
-        let bucket = async { blobs.probe().await.map(|()| began.elapsed()) };
+        let bucket = async {
+            // A registration's keys fill a narrow link, and would fill the next leader's from the start.
+            if self.leader().is_ok_and(|it| it.is_registering()) {
+                return Ok(Duration::ZERO);
+            }
+            blobs.probe().await.map(|()| began.elapsed())
+        };
         let both = timeout(FARTHEST, futures::future::try_join(etcd, bucket)).await;
         both.ok()?.ok().map(|(etcd, bucket)| etcd + bucket)
     }
