@@ -161,11 +161,23 @@ mod tests {
     }
 
     /// Half-sent bodies have as much as transfers.
-    #[test]
-    fn so_it_does_beside_the_other_pools() {
+    fn most_held_by_all_pools(machine: u64) -> u64 {
         let others =
             [Share::CutKeys, Share::SliceNames, Share::Transfers, Share::Carried, Share::HeldPacks];
-        let all = most_held(32 << 30) + others.map(|it| it.bytes(32 << 30)).iter().sum::<u64>();
+        most_held(machine) + others.map(|it| it.bytes(machine)).iter().sum::<u64>()
+    }
+
+    #[test]
+    fn so_it_does_beside_the_other_pools() {
+        let all = most_held_by_all_pools(32 << 30);
         assert!(all <= 28 << 30, "all pools together may hold {all} bytes");
+    }
+
+    /// Each pool has a least size, and each tenant its reserves.
+    #[test]
+    #[should_panic(expected = "known issue")]
+    fn all_pools_together_fit_a_small_machine() {
+        let all = most_held_by_all_pools(8 << 30);
+        assert!(all <= 8 << 30, "known issue: all pools together may hold {all} bytes");
     }
 }
