@@ -17,7 +17,7 @@ The first rule, below, acted only under a third of a core. Two leaders with half
 
 ## Lateness, and what a standby would make of it
 
-A leader with jobs calls its core every 37 ms, and times a read of etcd and of the bucket twice a second. From a mean wait of 3 ms on it also measures its machine:
+A leader with jobs calls its core every 37 ms, and times a read of etcd and of the bucket twice a second. It leaves the bucket out [during a registration](reviews/leader-and-stores.md#finds). From a mean wait of 3 ms on it also measures its machine:
 
 - **Withheld:** the share of 300 ms in which four napping threads all overslept by over 4 ms, or the host's steal. That shows a freeze, a quota and a crowded host, even in an idle process.
 - **Room:** the idle cores among those it may use, plus what the cell uses, up to the quota. That shows neighbours and other cells. Processes of low priority count as idle.
