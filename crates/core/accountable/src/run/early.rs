@@ -34,12 +34,14 @@ pub(crate) struct Early {
     /// Of the barrier that is held back, and what follows it if the attempt goes on.
     record: Record,
     next: Arc<Combiner>,
-    /// Those whose chunks are all replayed.
+    /// Those whose chunks are all replayed, at the latest once they are convicted.
     tried: BTreeSet<Address>,
     /// Those of them who were convicted before, and whether one has lied here too.
     convicts: BTreeSet<Address>,
     has_convicts_lie: bool,
     chunks: BTreeMap<u32, Option<(usize, Bytes)>>,
+    /// Chunks of those who only handed a misfit on. They are seldom the liars.
+    deferred: Vec<u32>,
     pending: usize,
     /// False once a replay has lacked its inputs, or has convicted somebody else.
     is_conclusive: bool,
@@ -99,6 +101,7 @@ impl Run {
             convicts,
             has_convicts_lie: false,
             chunks: BTreeMap::new(),
+            deferred: Vec::new(),
             pending: 0,
             is_conclusive: true,
         });
@@ -107,9 +110,13 @@ impl Run {
     pub(super) fn located(&mut self, misfits: Vec<u32>) {
         let latest = &self.passed[self.passed.len().saturating_sub(2)..];
         let early = self.early.as_mut().expect("a barrier is held back");
-        early.tried.extend(misfits.into_iter().flat_map(|it| signers(latest, it)));
-        let tried = &early.tried;
-        let is_theirs = |&chunk: &u32| signers(&self.passed, chunk).any(|it| tried.contains(&it));
+        let held = &self.passed[self.passed.len() - 1..];
+        let mut first = early.convicts.clone();
+        first.extend(misfits.iter().flat_map(|&it| signers(held, it)));
+        early.tried.extend(misfits.iter().flat_map(|&it| signers(latest, it)));
+        let has_signed =
+            |any: &BTreeSet<_>, chunk| signers(&self.passed, chunk).any(|it| any.contains(&it));
+        let is_theirs = |&chunk: &u32| has_signed(&early.tried, chunk);
         let mut chunks = Vec::from_iter((0..self.assignment.chunks()).filter(is_theirs));
         // Frugal blame would leave more to the fleet, and thorough blame would replay them anyway.
         let most = match self.journal.attempt() {
@@ -119,7 +126,13 @@ impl Run {
         if chunks.len() > most {
             chunks.clear();
         }
-        early.pending = chunks.len();
+        let is_deferred = |it: &mut u32| !misfits.contains(it) && !has_signed(&first, *it);
+        early.deferred = chunks.extract_if(.., is_deferred).collect();
+        self.replay_early(chunks);
+    }
+
+    fn replay_early(&mut self, chunks: Vec<u32>) {
+        self.early.as_mut().expect("a barrier is held back").pending += chunks.len();
         for chunk in chunks {
             let attempt = Attempt { assignment: &self.assignment, passed: &self.passed };
             self.compute(attempt.trial(chunk, Purpose::Early));
@@ -138,8 +151,10 @@ impl Run {
         early.is_conclusive &= liars.iter().all(|liar| early.tried.contains(liar));
         early.has_convicts_lie |= liars.iter().any(|liar| early.convicts.contains(liar));
         early.chunks.insert(chunk, wrong);
+        let is_theirs = |it: &mut u32| signers(&self.passed, *it).any(|it| liars.contains(&it));
+        let theirs = early.deferred.extract_if(.., is_theirs).collect();
         self.set_aside.extend(liars);
-        self.conclude_early();
+        self.replay_early(theirs);
     }
 
     /// In place of the result of an [early](super::Computation::is_early) trial that lacks its inputs.

@@ -127,6 +127,37 @@ fn a_replay_that_lacks_its_inputs_puts_the_lie_on_record_and_lets_the_attempt_go
     assert_eq!((bench.rewinds(), bench.convicts), (vec![3], [address(1)].into()));
 }
 
+/// Worker 2 has chunks 1 to 3, until worker 1 takes the first of them at barrier 4. Returns the replayed chunks.
+fn replays_after_a_handover(liar: u8, barrier: usize, at: usize) -> Vec<u32> {
+    let cut = Fixture::generated_stack(Kind::Random, 22, 4, 2, 3).with_lanes(1, 1);
+    let mut bench = Bench::of(cut.clone(), cut.plan(Schedule(vec![1, 1])));
+    let end = bench.drive(|turn, request| {
+        let worker = match (turn.attempt, turn.chunk, turn.barrier) {
+            (1, 1, 4) => 1,
+            (1, 1..=3, _) => 2,
+            _ => HONEST,
+        };
+        let mut answer = truth(&cut, turn.chunk, &request.query);
+        if let Answer::Grid(values) = &mut answer
+            && (worker, turn.chunk, turn.barrier) == (liar, 1, barrier)
+        {
+            values[at] += Fr::from(1);
+        }
+        Some((worker, answer.to_bytes().into()))
+    });
+    assert_eq!(
+        (end, bench.rewinds(), bench.convicts),
+        (Ok(()), vec![barrier], [address(liar)].into())
+    );
+    bench.read
+}
+
+#[test]
+fn the_other_chunks_of_one_who_handed_a_misfit_on_are_replayed_only_if_it_lied() {
+    assert_eq!(replays_after_a_handover(1, 4, ON_THE_CUBE), [1]);
+    assert_eq!(replays_after_a_handover(2, 3, OFF_THE_CUBE), [1, 2, 3]);
+}
+
 /// Worker 1 holds these chunks, and another run convicts it during barrier 2.
 fn convicted_elsewhere(chunks: u32, says: Says, other: impl Fn(usize) -> Says) -> Bench {
     let mut bench = Bench { verdict_elsewhere: Some((2, 1)), ..Bench::new() };
