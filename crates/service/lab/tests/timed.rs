@@ -120,30 +120,25 @@ fn one_liar_at_most_doubles_a_full_size_job() {
     assert!(is_in_time, "garbage more than doubles a job: {figures:?}");
 }
 
-/// Every case is run, so that a known miss hides no new or worse one.
 /// See journal/bugs/cold-start-sends-jobs-far.md.
-fn hold_small_jobs(cases: impl Iterator<Item = String>, known_misses: usize, known_ratio: f64) {
+fn hold_small_jobs(cases: impl Iterator<Item = String>) {
     let ratio = |flags: String| {
         let figures = figures(Scenario::Cheater, &format!("{SMALL} {flags}"));
         (slowest(&figures) / figures.clean_latency_s, flags)
     };
     let misses = Vec::from_iter(cases.map(ratio).filter(|it| it.0 > 2.0));
-    let is_no_worse = misses.len() <= known_misses && misses.iter().all(|it| it.0 <= known_ratio);
-    assert!(is_no_worse, "a liar costs more than it did: {misses:?}");
-    assert!(misses.is_empty(), "known issue: a liar more than doubles a job: {misses:?}");
+    assert!(misses.is_empty(), "a liar more than doubles a job: {misses:?}");
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn one_liar_at_most_doubles_a_small_job() {
     let lies = |seed| ["garbage", "lie:wires"].map(|lie| format!("--lie {lie} --seed {seed}"));
-    hold_small_jobs((0..=4).flat_map(lies), 2, 2.05);
+    hold_small_jobs((0..=4).flat_map(lies));
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn one_liar_at_most_doubles_a_small_job_soon_after_a_cold_start() {
-    hold_small_jobs((9..40).map(|seed| format!("--seed {seed}")), 1, 2.2);
+    hold_small_jobs((9..40).map(|seed| format!("--seed {seed}")));
 }
 
 #[test]

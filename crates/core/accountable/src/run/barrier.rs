@@ -98,9 +98,11 @@ impl Seat {
 }
 
 impl Run {
-    /// What is wanted of the workers now. Between barriers nothing is.
+    /// What is wanted of the workers now. Between barriers nothing is, unless blame asks ahead.
     pub fn question(&self) -> Option<Question> {
-        let Barrier { combiner, seats, is_repeat, .. } = self.barrier.as_ref()?;
+        let Some(Barrier { combiner, seats, is_repeat, .. }) = &self.barrier else {
+            return self.question_ahead();
+        };
         let want = |(chunk, seat): (u32, &Seat)| match (&seat.state, &seat.request) {
             (State::Wanted, &Some((_, request))) => {
                 let repeated = self.passed.get(combiner.barrier());
@@ -114,7 +116,7 @@ impl Run {
     }
 
     /// Who has the chunk's state or its next reply. A signer that was passed over is not waited for again.
-    fn holder(&self, chunk: u32) -> Option<Address> {
+    pub(super) fn holder(&self, chunk: u32) -> Option<Address> {
         let signer = self.signers[chunk as usize];
         let stand_in = self.stand_ins.get(&chunk).filter(|(silent, _)| signer == Some(*silent));
         stand_in.map(|&(_, stand_in)| stand_in).or(signer)
@@ -122,13 +124,19 @@ impl Run {
 
     /// The open barrier, and what it asks of this chunk.
     pub fn request(&self, chunk: u32) -> Option<(usize, &Arc<Request>)> {
-        let Barrier { combiner, seats, .. } = self.barrier.as_ref()?;
+        let Some(Barrier { combiner, seats, .. }) = &self.barrier else {
+            return Some((0, self.ahead.as_ref()?.request(chunk)?));
+        };
         Some((combiner.barrier(), &seats.get(chunk as usize)?.request.as_ref()?.0))
     }
 
     /// Takes a reply to a request that was made at `barrier`, however long ago. Returns whether
     /// the request was still wanted.
     pub fn replied(&mut self, barrier: usize, chunk: u32, reply: Reply, rivals: Rivals) -> bool {
+        if let Some(held) = self.ahead.as_mut().and_then(|it| it.place_for(chunk, &reply)) {
+            *held = Some((reply, rivals));
+            return true;
+        }
         let seat = self.barrier.as_ref().map(|open| (open, &open.seats[chunk as usize]));
         let wants_it =
             |seat: &Seat| matches!(seat.state, State::Wanted) && seat.asks(reply.request());

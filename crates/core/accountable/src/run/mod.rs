@@ -4,6 +4,7 @@
 //! what is wanted of the workers. The run does not choose who is asked.
 
 mod agreements;
+mod ahead;
 mod assignment;
 mod balances;
 mod barrier;
@@ -44,6 +45,7 @@ pub use self::{
     worklog::{Line, Part},
 };
 use self::{
+    ahead::Ahead,
     barrier::Barrier,
     blame::{Attempt, Blame, Depth, Move},
     computation::{Kind, Learnt, Passed, Stand},
@@ -68,6 +70,7 @@ pub struct Run {
     /// By barrier and chunk, the answers that were given again since the last save.
     repeats: BTreeMap<usize, BTreeMap<u32, Reply>>,
     blame: Option<Blame>,
+    ahead: Option<Ahead>,
     early: Option<Early>,
     /// Whether that has ended the attempt, and the next has not begun.
     is_cut_short: bool,
@@ -161,6 +164,7 @@ impl Run {
             closed: None,
             repeats: BTreeMap::new(),
             blame: None,
+            ahead: None,
             early: None,
             is_cut_short: false,
             has_heard_verdict: false,
@@ -269,6 +273,7 @@ impl Run {
     fn ask(&mut self, combiner: Arc<Combiner>) {
         (self.blame, self.is_cut_short) = (None, false);
         self.open(combiner, false);
+        self.take_held_replies();
     }
 
     fn combined(&mut self, passed: Passed, answers: Vec<ShortDigest>, stand: Stand) {
@@ -346,10 +351,18 @@ impl Run {
 
     fn pursue_blame(&mut self) {
         let attempt = Attempt { assignment: &self.assignment, passed: &self.passed };
-        match self.blame.as_mut().expect("a proof has failed").next(attempt) {
+        let blame = self.blame.as_mut().expect("a proof has failed");
+        match blame.next(attempt) {
             Move::Wait => {}
-            Move::Compute(all) => all.into_iter().for_each(|kind| self.compute(kind)),
-            Move::Repeat(barrier) => self.open(self.passed[barrier].combiner.clone(), true),
+            Move::Compute(all) => {
+                let left = blame.left_to_the_fleet().to_vec();
+                self.ask_ahead(&left);
+                all.into_iter().for_each(|kind| self.compute(kind));
+            }
+            Move::Repeat(barrier) => {
+                self.ahead = None;
+                self.open(self.passed[barrier].combiner.clone(), true);
+            }
             Move::Rewind { findings, later } => {
                 for kind in later {
                     self.outputs.push_back(Output::ComputeLater(self.computation(kind)));
@@ -390,7 +403,7 @@ impl Run {
     }
 
     fn fail(&mut self, failure: Failure) {
-        self.abandoned = self.barrier.take().or(self.abandoned.take());
+        (self.abandoned, self.ahead) = (self.barrier.take().or(self.abandoned.take()), None);
         self.outputs.push_back(Output::Failed(failure));
     }
 

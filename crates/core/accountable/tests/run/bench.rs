@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use shardproof_accountable::{
-    Address, Assignment, Commits, Computation, Failure, Head, Id, Identity, JobName, Journal,
+    Address, Assignment, Commits, Computation, Failure, Head, Id, Identity, JobName, Journal, Next,
     Output, Record, Reply, Request, Run,
 };
 use shardproof_circuit::generate::Kind;
@@ -216,12 +216,7 @@ impl Bench {
     pub fn settle(&mut self, run: &mut Run) -> Option<Result<(), Failure>> {
         while let Some(output) = run.next_output() {
             match output {
-                Output::Save(records, next) => {
-                    self.records.extend(records);
-                    let mut commits = Commits::default();
-                    commits.once_durable(next);
-                    run.proceed(commits.next_durable().unwrap());
-                }
+                Output::Save(records, next) => self.save(run, records, next),
                 Output::Compute(computation) => {
                     if self.trials_end_in_blame && run.is_blaming() {
                         self.catch_up(run);
@@ -243,6 +238,13 @@ impl Bench {
             }
         }
         None
+    }
+
+    pub fn save(&mut self, run: &mut Run, records: Vec<Record>, next: Next) {
+        self.records.extend(records);
+        let mut commits = Commits::default();
+        commits.once_durable(next);
+        run.proceed(commits.next_durable().unwrap());
     }
 
     fn catch_up(&mut self, run: &mut Run) {

@@ -1,5 +1,6 @@
 //! A run with scripted workers, and a coordinator that may die after any save.
 
+mod ahead;
 mod bench;
 mod blame;
 mod coherent_lies;

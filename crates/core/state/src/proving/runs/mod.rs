@@ -204,7 +204,7 @@ impl Runs {
             is_resumed: *is_resumed,
             is_inherited: self.inherited.contains(&id),
             signers,
-            attempt: run.journal().attempt(),
+            attempt: run.attempt_asked(),
             question: run.question().filter(|_| roll.iter().all(|it| it.rests_until.is_none())),
             set_aside: run.set_aside(),
             benched: self.benched.get(&places.spec.cut),
@@ -218,7 +218,7 @@ impl Runs {
     pub fn request(&self, id: Id, chunk: u32) -> (Arc<Request>, u32, usize) {
         let run = &self.live[&id].run;
         let (barrier, request) = run.request(chunk).expect("only what is wanted is asked");
-        (request.clone(), run.journal().attempt(), barrier)
+        (request.clone(), run.attempt_asked(), barrier)
     }
 
     pub fn places(&self, id: Id) -> &Places {
