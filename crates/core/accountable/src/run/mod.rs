@@ -48,7 +48,7 @@ use self::{
     ahead::Ahead,
     barrier::Barrier,
     blame::{Attempt, Blame, Depth, Move},
-    computation::{Kind, Learnt, Passed, Stand},
+    computation::{Kind, Learnt, Passed, Purpose, Stand},
     early::Early,
 };
 use crate::{Address, Reply};
@@ -365,6 +365,10 @@ impl Run {
             }
             Move::Rewind { findings, later } => {
                 for kind in later {
+                    // Another suspect is only now kept from work, and may have answered meanwhile.
+                    if matches!(&kind, Kind::Trial(it) if it.purpose == Purpose::Evidence) {
+                        self.ahead = None;
+                    }
                     self.outputs.push_back(Output::ComputeLater(self.computation(kind)));
                 }
                 self.rewind(findings);
