@@ -31,7 +31,7 @@ const steps: Record<string, (word: string) => Promise<unknown>> = {
   async register(name) {
     const width = name === "second" ? 2 : 1;
     const info = await client.register(`${name}.r1cs`, { calculator: `${name}_js/${name}.wasm`, witnesses: 4, width });
-    assert.ok(info.slots <= 4 / width);
+    assert.ok(info.slots && info.slots <= 4 / width);
     circuit = info.id;
     writeFileSync("verifying.key", await client.verifyingKey(circuit));
     hasFee = name === "second";

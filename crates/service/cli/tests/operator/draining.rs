@@ -37,7 +37,13 @@ async fn every_process_can_be_drained_in_turn_under_load_and_no_job_notices() {
             until("a follower to name the leader", async || is_following(other, leader).await)
                 .await;
             assert_eq!(get(other, "/healthz", "").await.0, 200);
-            assert!(get(other, "/metrics", &token).await.1.ends_with("\nshardproof_leader 0\n"));
+            let page = get(other, "/metrics", &token).await.1;
+            assert!(page.contains("\nshardproof_leader 0\n"), "{page}");
+            // It shows only what it has done itself.
+            let own = ["bucket_", "certificate_", "leader ", "served_bytes_total"];
+            for series in page.lines().filter_map(|line| line.strip_prefix("shardproof_")) {
+                assert!(own.iter().any(|name| series.starts_with(name)), "{series}");
+            }
         }
         load().await;
         drain(&leader.process, "the coordinator has stopped").await;

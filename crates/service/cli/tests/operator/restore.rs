@@ -24,10 +24,11 @@ pub async fn copy(rig: &Rig, from: &str, to: &str) {
     rig.cluster.leader().await.unwrap();
 }
 
-/// Submits a batch, and waits until the feed has as many receipts as there are batches.
+/// Submits a batch to an idle service, and waits for its receipt.
 async fn add(rig: &Rig, batch: u64) {
+    let before = rig.receipts(0).await.len();
     rig.submit(batch).await;
-    rig.receipts(batch as usize + 1).await;
+    rig.receipts(before + 1).await;
 }
 
 fn runs(feed: &Value) -> BTreeSet<String> {
@@ -56,14 +57,16 @@ async fn a_market_is_told_of_a_fork_and_pays_every_run_once() {
     workers.iter().for_each(|worker| worker.process.thaw());
     rig.receipts(3).await;
     add(&rig, 3).await;
+    add(&rig, 4).await;
     let old = receipts(0, "");
     save("old.json", &old);
 
     // Before the feed is as long as it was, a number is enough to show the fork.
+    // Batch 2 gets a fresh run, and so a second receipt.
     copy(&rig, "backup", "coordinator-0").await;
-    rig.receipts(3).await;
+    rig.receipts(4).await;
     let ask = async |path: &str| get(&rig.cluster.coordinators[0], path, &token).await;
-    for path in ["/v1/receipts?from=4", "/v1/receipts.csv?from=4"] {
+    for path in ["/v1/receipts?from=5", "/v1/receipts.csv?from=5"] {
         let (status, refusal) = ask(path).await;
         assert!(status == 409 && refusal.contains("\"forked\""), "{status} {refusal}");
     }
@@ -71,13 +74,13 @@ async fn a_market_is_told_of_a_fork_and_pays_every_run_once() {
     // Afterwards it takes the digest, which the next receipt contradicts as well.
     add(&rig, 3).await;
     add(&rig, 4).await;
-    let last = old[3]["receipt"]["digest"].as_str().unwrap();
-    assert_eq!(ask(&format!("/v1/receipts?from=4&after={last}")).await.0, 409);
-    receipts(1, &format!("--from 4 --after {last}"));
-    save("read-on.json", &receipts(0, "--from 4"));
-    assert_eq!(tally(1, "old.json read-on.json")["receipt"], 4);
-    assert_eq!(tally(1, &format!("read-on.json --after {last}"))["receipt"], 4);
-    assert_eq!(tally(1, "read-on.json --paid old.json")["receipt"], 4);
+    let last = old[4]["receipt"]["digest"].as_str().unwrap();
+    assert_eq!(ask(&format!("/v1/receipts?from=5&after={last}")).await.0, 409);
+    receipts(1, &format!("--from 5 --after {last}"));
+    save("read-on.json", &receipts(0, "--from 5"));
+    assert_eq!(tally(1, "old.json read-on.json")["receipt"], 5);
+    assert_eq!(tally(1, &format!("read-on.json --after {last}"))["receipt"], 5);
+    assert_eq!(tally(1, "read-on.json --paid old.json")["receipt"], 5);
 
     // Receipt 2 is the same in both histories if the same workers happened to do the same work.
     let all = receipts(0, "");
@@ -87,14 +90,14 @@ async fn a_market_is_told_of_a_fork_and_pays_every_run_once() {
     save("new.json", &receipts(0, &format!("--from {fork}")));
     let due = tally(0, "new.json --paid old.json");
     assert_eq!(due["runs"], json!(&runs(&all) - &runs(&old)));
-    assert_eq!(due["runs"].as_array().unwrap().len(), 2);
+    assert_eq!(due["runs"].as_array().unwrap().len(), 3);
     assert_eq!(due["forked_at"], fork);
 
     add(&rig, 5).await;
     let next = receipts(0, "--resume old.json new.json");
     save("next.json", &next);
     let due = tally(0, "next.json --paid old.json new.json");
-    assert_eq!((&due["runs"], &due["from"]), (&json!(runs(&next)), &json!(5)));
+    assert_eq!((&due["runs"], &due["from"]), (&json!(runs(&next)), &json!(6)));
     assert_eq!(due["forked_at"], Value::Null);
 
     // A gap, another order, a splice, and a gap that is hidden by the unsigned numbers.
