@@ -50,3 +50,18 @@ Python and TypeScript take 0.1 to 0.2 themselves. The leader's figures include t
 
 `bench --from-inputs` compiles a circuit at full size, with a public serial number. Signing fresh payments would take longer than proving them, so inputs come from a pool of 61.
 Most slices therefore recur. No cache gains from that, since workers keep a slice only for its run.
+
+## On a quiet machine
+
+1520a70a and ba278794 ran in turn on 32 cores of an AMD EPYC without IFMA, by [the tape's method](the-tape.md#against-507f417b-on-a-quiet-machine). `submit --input` had eight cores and 16 inputs. Those of `sha256` had 16 blocks, which makes a quarter of 2^25 gates.
+
+| each run, in order | 1520a70a | ba278794 |
+|---|---|---|
+| `payments`: the tenant's core-seconds (aim: 2) | 4.27; 3.88; 4.02 | 2.80; 2.53; 2.65 |
+| elapsed seconds | 0.90; 0.86; 0.85 | **1.08; 0.96; 0.97** |
+| core-seconds for the first batch, which has no tape | 19.3; 16.9; 17.2 | 17.3; 18.1; 17.8 |
+| `sha256`: the tenant's core-seconds | 1.68; 1.52; 1.52 | 0.91; 0.88; 0.92 |
+| elapsed seconds | 0.44; 0.41; 0.43 | 0.32; 0.34; 0.33 |
+| core-seconds for the first batch | 7.9; 7.0; 7.6 | 7.3; 7.0; 7.3 |
+
+**For `payments` the CPU fell by a third, but the tenant waits 0.1 s longer.** The likely cause is that a thread now takes a whole vector, so fewer of the eight cores calculate. We did not test that.

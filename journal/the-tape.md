@@ -106,3 +106,50 @@ Standbys compile every calculator as soon as it is registered, so no batch waits
 ## circomlib's SHA-256
 
 `Sha256(1024)` takes 63 ms of CPU a witness in WebAssembly. Its tape takes 0.5 with IFMA and 0.7 with AVX2 at 16 at once, or 3.3 one by one, and its trace 330. The machine was busy. A slow tape rests while it leaves most inputs to the WebAssembly.
+
+## Against 507f417b, on a quiet machine
+
+Both ran in turn, three times, on 32 cores of an AMD EPYC **without IFMA**. Cells give each run in order. This is before [interleaving](interleaved-witnesses.md#on-a-quiet-machine).
+
+```
+circuits/make.mjs KIND made --witnesses 16
+cargo bench -p shardproof-calculator --bench calculate -- made/circuit_js/circuit.wasm made/inputs
+```
+
+| ms a witness, at the default size | 507f417b | 1520a70a's WebAssembly | its tape | times as fast (aim: 20) | the trace, once |
+|---|---|---|---|---:|---|
+| `payments` | 195; 195; 195 | 198; 193; 286 | 10.8; 10.6; 10.9 | **18** | 650; 619; 636 |
+| `sha256` | 94; 95; 95 | 94; 95; 102 | 1.61; 1.57; 1.61 | 59 | 507; 480; 479 |
+| `poseidon` | 88; 87; 88 | 87; 86; 86 | 6.36; 6.27; 6.21 | **14** | 275; 262; 260 |
+| `curve` | 141; 139; 137 | 140; 137; 137 | 10.6; 10.3; 10.5 | **13** | 188; 174; 180 |
+| `bigint` | 140; 139; 140 | 139; 145; 140 | 6.31; 6.33; 6.30 | 22 | 419; 413; 398 |
+
+507f417b's figure is elapsed time on one thread, and the others are CPU time. Every tape gave the WebAssembly's bytes. Scaled to 2^25 gates, `payments` went from 16 core-seconds to 0.9, `sha256` from 26 to 0.4, and `poseidon` from 19 to 1.4.
+
+The next table is for 16 inputs of 20 payments, which are 2^25 gates. Each run sends four batches from an empty cache, and waits for the trace after the first. All rows but the first are medians of the other three. The proofs were fetched, and not verified again.
+
+```
+shardproof up --dir DIR --workers 24 --gates 2^25
+shardproof register --circuit R1CS --calculator WASM --witnesses 16 --chunk-size 2^13
+taskset -c 0-7 shardproof submit --circuit ID --batch N --slicing client --input FILES
+```
+
+| core-seconds | 507f417b | 1520a70a |
+|---|---|---|
+| The tenant's first batch, without the trace | 17.1; 17.2; 18.2 | **18.7; 18.3; 18.3** |
+| Its later ones (aim: 2) | 17.4; 17.8; 17.3 | **4.1; 4.2; 4.1** |
+| The same, in elapsed seconds | 2.59; 2.63; 2.51 | 0.87; 0.92; 0.91 |
+| The coordinator | 1.19; 1.18; 1.24 | 0.98; 1.36; 1.08 |
+| The workers | 40.6; 39.0; 39.7 | 39.9; 41.8; 43.6 |
+
+**The workers were no better, and on `payments` perhaps worse.** We did not trace that. The host delayed 1520a70a's runs more, and [its next three](width.md#on-a-quiet-machine) took 39 to 41. The benchmark, which verifies every proof, gave these:
+
+```
+shardproof-lab bench --kind KIND --gates 2^25 --witnesses 16 --scheme powers --chunk-size 2^13 --workers 24 --network loopback \
+    --warmups 1 --clean-jobs 1 --jobs 2 --cache-gib 40
+```
+
+| the workers' core-seconds, and a job's seconds | 507f417b | 1520a70a |
+|---|---|---|
+| `payments` | 40.4, 3.0; 40.3, 3.1; 41.0, 3.3 | **49.5, 3.8; 43.9, 3.3; 48.1, 3.7** |
+| `sha256` | 117, 6.2; 107, 5.7; 108, 5.9 | 112, 5.9; 105, 5.7; 113, 6.0 |

@@ -206,6 +206,33 @@ The changes were timed only together. Much of the gain is the cold start's: 8540
 **One cell collapsed in two runs of three.** Each of 0db82e59's runs was followed by one with `--cells 1`. The first two were stopped after 230 s, with jobs taking 130 s and uploads refused for a busy bucket. The third ended, with a median of 6.8 s, 99% within 20.2 s, and 247 jobs late, most of them while its leader was held back.
 The scheduler's model [had stopped collapsing](late-leader.md), so the cause lies in what that leaves out. We kept no logs, and did not trace it. The first suspect is that a run older than five seconds stores its replies, so that lateness loads the bucket, and a strained bucket holds runs back.
 
+## One cell without outages
+
+1520a70a ran in turn with 0e67fd47, which has [ten barriers](workers-cpu.md), [placement for a full fleet](full-fleet.md) and [fewer listings](archive-without-pages.md). Each had its own lab and tape, on 32 cores of an AMD EPYC without IFMA. Every proof verified, and blame was exact. The changes were timed only together.
+
+```
+shardproof-lab taped --jobs 300 --settle-s 5 --cpus 0-15:16-23:24-31 --scenario market
+shardproof-lab taped --kind random --gates 2^10 --witnesses 1 --chunk-size 128 --workers 48 --rate 30 --jobs 450 \
+    --batch-core-s 0.05 --slicing-ms 10 --settle-s 3 --cpus 0-5:6-11:12-31
+```
+
+| each run, in order | full size: 1520a70a | 0e67fd47 | small: 1520a70a | 0e67fd47 |
+|---|---|---|---|---|
+| All jobs: the median, s | 4.5; 5.6; 4.7 | 3.6; 5.1; 3.8 | 0.33; 0.35; 0.31 | 0.30; 0.35; 0.34 |
+| 99% within | 8.2; 11.2; 7.7 | 6.1; 7.9; 5.8 | 0.42; 0.48; 0.37 | 0.39; 0.55; 0.45 |
+| The slowest | 9.1; 12.1; 8.2 | 7.4; 8.4; 6.4 | 0.46; 0.53; 0.39 | 0.40; 0.59; 0.54 |
+| Between barriers: the median, ms | 32; 47; 32 | 26; 72; 30 | 8.7; 10.3; 7.9 | 8.3; 10.2; 10.0 |
+| A job's CPU in coordinators, ms | 714; 725; 699 | 654; 744; 654 | 51; 54; 46 | 45; 53; 49 |
+| In Garage | 247; 271; 251 | 236; 259; 241 | 53; 63; 52 | 54; 50; 58 |
+| In etcd | 77; 72; 75 | 77; 87; 75 | 44; 45; 42 | 43; 45; 44 |
+| PUTs a job | 12.0; 12.0; 11.9 | 12.4; 11.7; 11.9 | 6.6; 6.5; 6.7 | 7.1; 6.3; 6.6 |
+| All requests to the bucket | 24.2; 25.7; 23.7 | 21.9; 20.8; 21.0 | 14.8; 14.8; 15.0 | 12.6; 12.2; 11.9 |
+| A coordinator's peak MiB | 1,554; 1,648; 1,617 | 1,609; **2,058**; 1,706 | 128; 123; 117 | 123; 130; 117 |
+| CPU that the host withheld, % | 0.8; 2.0; 0.5 | 0.0; **8.9**; 0.3 | 0 | 0 |
+
+The lab called the rig short of CPU in 0e67fd47's second full-size run. By the medians a full-size job takes a fifth less time and 7% less CPU. Both sizes make about three requests fewer, and small batches gain nothing else.
+**Three aims are missed:** 7 PUTs, 14 requests, and 15 ms between barriers. 507f417b was not run again, since its workers' protocol differs.
+
 ## What small changes gain
 
 [Another allocator](allocator.md#jemalloc-for-small-blocks) halves the core thread's time, and is in. These are not.

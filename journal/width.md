@@ -30,3 +30,19 @@ So width 4 by itself takes 37% and 29% off the workers. For `payments`, `inspect
 It says 5.9 for width 8, since a chunk has at most 64 witnesses, and so then has only eight lanes.
 
 **Found by its test.** Asking for a known circuit with width 0 gave that of width 1, since only sending a file checked the options.
+
+## On a quiet machine
+
+These ran in turn on 32 cores of an AMD EPYC without IFMA, by [the tape's method](the-tape.md#against-507f417b-on-a-quiet-machine). A batch has 16 inputs: 2^25 gates of `payments`, or a quarter of that of `sha256`.
+
+| core-seconds: each run, in order | 1520a70a | ba278794 | with `--width 4` |
+|---|---|---|---|
+| `payments`: the workers | 40.9; 39.3; 38.7 | 38.9; 35.0; 36.5 | 31.7; 32.4; 31.7 |
+| the coordinator | 0.97; 0.94; 0.93 | 0.92; 0.87; 0.88 | 0.66; 0.67; 0.60 |
+| the tenant | 4.27; 3.88; 4.02 | 2.80; 2.53; 2.65 | 2.68; 2.74; 2.72 |
+| `sha256`: the workers | 25.1; 24.0; 24.6 | 21.6; 20.8; 21.7 | 15.3; 15.3; 14.9 |
+| the coordinator | 0.75; 0.69; 0.69 | 0.65; 0.65; 0.64 | 0.43; 0.44; 0.44 |
+| the tenant | 1.68; 1.52; 1.52 | 0.91; 0.88; 0.92 | 0.92; 0.94; 0.95 |
+
+[The changes to the workers' arithmetic](workers-cpu.md) together take 7% off `payments`, where one run is within the old range, and 12% off `sha256`. Width 4 by itself takes **13%** and 29% more.
+That is less for `payments` than the 37% above, which had IFMA and 64 smaller witnesses. We did not find out which difference matters.
