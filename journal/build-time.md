@@ -62,3 +62,8 @@ An independent reading found more checks that now run only against 507f417b, or 
 - Workers of an older protocol are refused and not blamed in a real upgrade. 507f417b has today's, so this no longer runs in CI.
 
 The archive of format 6 showed one difference that no test had compared: its API named a setup by another hash. Format 7 changed that on purpose, and the name is stored nowhere.
+
+## What CI takes now
+
+With warm dependencies, 567ae7e4 took 19 minutes on 32 cores with IFMA, of which its 2,465 tests took 15. A cold run of 1520a70a took 26. So the aim of 15 is missed, and the tests alone use it up.
+The three longest are full fleets in virtual time, at six to eight minutes each on a loaded machine. A release build of 1520a70a took 3 min 21 s from cold, beside other builds.
