@@ -107,12 +107,12 @@ Several cite `scripts/figures`, which was last in adb0a20.
 | [staking](staking.md) | How does a contract slash a lie that it cannot replay, and pay by receipts? |
 | [clients](clients.md) | How much of a client can be generated from the OpenAPI document? |
 | [calculators](calculators.md) | How is a witness calculated from a batch's inputs, by code that may be hostile? |
-| [calculators-on-the-fleet](calculators-on-the-fleet.md) | How do workers calculate witnesses, when the tenant chooses the code that they run? |
+| [calculators-on-the-fleet](calculators-on-the-fleet.md) | How did workers calculate witnesses, when the tenant chose the code that they ran? |
 | [one-limiter](one-limiter.md) | Which limiters and back-offs are one, and why are they no library's? |
 | [one-owner-of-pay](one-owner-of-pay.md) | Where are the rules of what a worker is owed? |
 | [no-lots](no-lots.md) | Why do workers no longer calculate witnesses? |
-| [lots-pay](lots-pay.md) | How is a lot paid for, at a price that no tenant can bias? |
-| [caged-calculators](caged-calculators.md) | How is a worker's key kept from a tenant's WebAssembly? |
+| [lots-pay](lots-pay.md) | How was a lot paid for, at a price that no tenant can bias? |
+| [caged-calculators](caged-calculators.md) | How was a worker's key kept from a tenant's WebAssembly? |
 | [short-barriers](short-barriers.md) | What does a barrier wait for, and which writes can go side by side? |
 | [garage-transactions](garage-transactions.md) | What limited Garage, and why do runs share no objects? |
 | [fewer-barriers](fewer-barriers.md) | Why were eight barriers slower than nine? |

@@ -1,5 +1,7 @@
 # A second wall around a worker's key
 
+*Workers [no longer](no-lots.md) run calculators. Coordinators still use this cage.*
+
 **Problem.** A worker ran tenants' WebAssembly in the process that signs. One escape from Wasmtime would give a tenant the keys of the whole fleet, and a stolen key can have its stake slashed.
 
 Only the last option was built.

@@ -23,3 +23,18 @@
 | Keep the five minutes in which workers hand in unrecorded answers | They kept those only in memory, and this upgrade restarts every worker. |
 | Repeat the note that accepts a recorded lot | The receipt pays it anyway. A worker that was never told has a payslip, and no claim. |
 | One path for stated and unstated inputs | A statement lets the upload open first, so its witnesses need not all be in memory. Users may rely on that. |
+
+## The bundle of a false lot
+
+The lot takes the place of the request in [a bundle](../docs/evidence.md#a-bundle), and its inputs are all the circuit's shards. The verdict's step is `calculate`, and its chunk is the lot's first witness.
+
+```text
+"shardproof/1/lot" 0x00 ‖ field(tenant) ‖ batch (8) ‖ upload (16) ‖ first witness (2) ‖ witnesses (1)
+‖ blake3(calculator) ‖ blake3(JSON) ‖ field(blake3(shard) ‖ …) ‖ public input (32) ‖ …
+```
+
+The answer is `field(slice)` for each witness, and within that for each chunk. It is false unless every gate holds, and each wired variable has one value in all chunks and in the public inputs.
+The judge runs no WebAssembly.
+
+A lot may have several true answers. So its worker signs `"shardproof/1/slices" 0x00 ‖ blake3(lot) ‖ blake3(answer)` as the request. That *claim* has one true reply: `blake3(answer)` if the answer is true, and zero otherwise.
+A bundle against a judge's vote has the tag `shardproof/3/evidence`, and `field(the vote's 32 bytes)` before the answer.

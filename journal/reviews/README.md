@@ -549,7 +549,7 @@ Only the journal recorded it, so what else it tried is not known. That includes 
 
 ## Testers on the real system
 
-Three independent testers had the programs of b5fd84c, the brief, the promises and the known bugs. Each find had to repeat on unchanged programs, and to pass with its trigger left out.
+Three independent testers had the programs of b5fd84c, the requirements, the promises and the known bugs. Each find had to repeat on unchanged programs, and to pass with its trigger left out.
 Further testers then read each set of fixes and attacked it. Each bug's page in [the journal](../README.md#bugs) says who found it.
 
 | part | finds | the worst |
