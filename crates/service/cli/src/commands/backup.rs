@@ -105,8 +105,9 @@ async fn copy(cell: &Cell, out: &Path) -> Result<Unfinished> {
     let (metadata, blobs) = cell.stores.open().await.context("cannot open the stores")?;
     let out = folder_of(out, cell.number);
     private_folder(&out).with_context(|| format!("cannot make {}", out.display()))?;
-    let copied = back_up(&*metadata, &blobs, &cell.seen, &Blobs::in_folder(out)?).await;
-    copied.with_context(|| format!("cannot copy the stores at {}", cell.stores.bucket_address()))
+    let copied = back_up(&*metadata, &blobs, &cell.seen, &Blobs::in_folder(out.clone())?).await;
+    let from = cell.stores.bucket_address();
+    copied.with_context(|| format!("cannot copy the stores at {from} to {}", out.display()))
 }
 
 pub(super) fn lacking_lines(keys: &BTreeSet<String>) -> impl Iterator<Item = String> {

@@ -2,15 +2,15 @@
 
 use serde_json::Value;
 use shardproof_lab::damage::{Lone, Meddler, Meddling};
-use shardproof_store::StoreConfig;
+use shardproof_store::{FORMAT, StoreConfig};
 
 use crate::lone::{OnS3, log, run_on};
 use crate::metadata_files::files;
 use crate::service::skipped;
 use crate::service::{SMALL, Service, Shape, eventually};
 
-/// The names of the checks that fail.
-async fn failures(service: &Service, stores: &StoreConfig, more: &str) -> Vec<String> {
+/// Its exit status, and its report.
+async fn doctor(service: &Service, stores: &StoreConfig, more: &str) -> (Option<i32>, Value) {
     let flags = format!(
         "doctor --json --advertise http://here --open-admission --srs @srs --tls-cert \
          @cluster/config/coordinator.pem --tls-key @cluster/config/coordinator.key --tenants \
@@ -18,12 +18,17 @@ async fn failures(service: &Service, stores: &StoreConfig, more: &str) -> Vec<St
     );
     let flags = flags.replace('@', service.folder.path("").to_str().unwrap());
     let output = run_on(stores, &flags.split_whitespace().collect::<Vec<_>>()).await;
-    let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+    (output.status.code(), serde_json::from_slice(&output.stdout).unwrap())
+}
+
+/// The names of the checks that fail.
+async fn failures(service: &Service, stores: &StoreConfig, more: &str) -> Vec<String> {
+    let (status, report) = doctor(service, stores, more).await;
     println!("{report:#}");
     let failed = report["checks"].as_array().unwrap().iter().filter(|check| check["ok"] == false);
     let name = |check: &Value| check["name"].as_str().unwrap().split(' ').next().unwrap().into();
     let failed: Vec<_> = failed.map(name).collect();
-    assert_eq!(output.status.code(), Some(i32::from(!failed.is_empty())));
+    assert_eq!(status, Some(i32::from(!failed.is_empty())));
     failed
 }
 
@@ -45,6 +50,23 @@ async fn it_passes_beside_a_running_service_and_leaves_nothing() {
     let other = Lone::config(&site.config.dir, &site.etcd.address, &seaweedfs.address);
     let failed = failures(&site.service, &other, TEST_SETUP).await;
     assert_eq!(failed, ["records"], "it is a sound S3, but not this etcd's bucket");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn it_names_the_format_of_the_stores() {
+    let service = Service::start(SMALL).await;
+    let (_, report) = doctor(&service, &service.stores(), TEST_SETUP).await;
+    assert!(report.to_string().contains(&format!("in format {FORMAT}\"")), "{report}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_backup_into_a_used_folder_names_that_folder() {
+    let service = Service::start(SMALL).await;
+    let out = service.folder.path("monday");
+    let backup = ["backup", "--out", out.to_str().unwrap()];
+    assert!(run_on(&service.stores(), &backup).await.status.success());
+    let said = String::from_utf8(run_on(&service.stores(), &backup).await.stderr).unwrap();
+    assert!(said.contains("monday: a backup needs a new folder"), "{said}");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
