@@ -1,7 +1,8 @@
 //! Sending a request again to the same endpoint, when it seems to have been lost.
 //!
 //! The first attempt may only be slow, and nothing can call it back. So the attempt that loses is
-//! heard out, and until then no other change of its blobs is sent. See journal/repeating-requests.md.
+//! heard out, and until then no other change of its blobs is sent. See
+//! journal/bugs/one-lost-request-holds-a-tenant.md.
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, MutexGuard};
