@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use shardproof_circuit::{Circuit, Conversion, R1csChoice, R1csLayout};
 use shardproof_gnark::System;
 use shardproof_noir::Form;
-use shardproof_prover::{Scheme, Slotting, key_conversion};
+use shardproof_prover::{Scheme, Slotting, has_slots, key_conversion};
 use shardproof_verifier::MAX_STACKED_WITNESSES;
 
 use crate::progress;
@@ -56,12 +56,17 @@ impl LayoutOptions {
     pub fn note_slots(&self, log_rows: u8, slots: u16) {
         let wanted = self.slotting().log_slots();
         if slots < 1 << wanted {
+            let (size, more) = (log_rows + wanted, 1 << wanted);
+            let remedy = if has_slots((Scheme::Powers, size), log_rows, wanted) {
+                format!(
+                    "only a new key, from powers of tau for 2^{size} rows, could have {more} slots"
+                )
+            } else {
+                format!("no setup gives a circuit of 2^{log_rows} rows {more} slots")
+            };
+            let width = self.witnesses.div_ceil(slots);
             tracing::info!(
-                "{} witnesses will lie side by side, and each of those costs gas: only a new key, from \
-                 powers of tau for 2^{} rows, could have {} slots",
-                self.witnesses.div_ceil(slots),
-                log_rows + wanted,
-                1 << wanted,
+                "{width} witnesses will lie side by side, and each of those costs gas: {remedy}"
             );
         }
     }

@@ -59,6 +59,29 @@ fn a_list_in_a_file_of_options_is_the_option_repeated() {
 }
 
 #[test]
+fn one_option_takes_several_witnesses() {
+    let (folder, prove) = (prepared(), "prove --keys keys --public public --witness 0.wtns");
+    folder.run(0, &format!("{prove} 1.wtns --proof once"));
+    folder.run(0, &format!("{prove} --witness 1.wtns --proof twice"));
+    shell(&folder, 0, "cmp once twice");
+}
+
+#[test]
+fn a_larger_setup_is_advised_only_if_it_would_give_more_slots() {
+    let folder = Folder::new();
+    let advice = |gates: u32| {
+        let script = format!(
+            "$0 setup --scheme powers --gates {gates} --insecure-seed 1 --out {gates}.srs
+             $0 generate --kind random --gates {gates} --out {gates}
+             $0 keygen --srs {gates}.srs --circuit {gates}/circuit --witnesses 32 --out {gates}/keys"
+        );
+        shell(&folder, 0, &script)
+    };
+    assert!(advice(16).contains("no setup gives a circuit of 2^4 rows 32 slots"));
+    assert!(advice(32).contains("powers of tau for 2^10 rows, could have 32 slots"));
+}
+
+#[test]
 fn an_option_overrides_the_keys_of_a_file_that_it_excludes() {
     let folder = prepared();
     let with = |options: &str, status, words: &str| {

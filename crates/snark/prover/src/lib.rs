@@ -69,7 +69,7 @@ pub use diagnosis::{Diagnosis, Examination, History, Test, diagnose, helper_sums
 pub use examiner::Examiner;
 pub use forecast::Forecast;
 pub use inputs::{Input, InputKind, Inputs};
-pub use keygen::{ChunksMade, Slotting, cut_keys, key_conversion, log_slots};
+pub use keygen::{ChunksMade, Slotting, cut_keys, has_slots, key_conversion, log_slots};
 pub use limits::{MAX_CHUNK_VALUES, MAX_LOG_TABLE, MAX_WIDTH, narrowed};
 pub use local::{Keys, ProveError, Proved};
 pub use localize::{Check, check_chunks, misfits, sums_fit};

@@ -22,7 +22,7 @@ pub struct Args {
     #[arg(long)]
     keys: PathBuf,
     /// A .wtns file, or a solved witness of gnark. Give as many as the key takes, in the order of their statements.
-    #[arg(long, required_unless_present = "input")]
+    #[arg(long, required_unless_present = "input", num_args = 1..)]
     witness: Vec<PathBuf>,
     /// In place of --witness: circom's input.json, or a folder of such files.
     #[arg(long, conflicts_with = "witness", requires = "maker", num_args = 1..)]
@@ -173,8 +173,11 @@ fn calculate((calculator, inputs): &(OwnCalculator, Vec<Input>)) -> Result<Vec<W
 
 fn uncalculated(error: Error, files: &[PathBuf], output: Output) -> Result<Outcome> {
     let Error::Failed { input, reason } = error else { return Err(error.into()) };
+    // One file can hold several inputs.
+    let file = files[input].display();
+    let which = if files.len() > 1 { format!("input {input} ({file})") } else { file.to_string() };
     output.no(
         json!({ "satisfied": false, "witness": input, "reason": reason }),
-        format_args!("{} gives no witness: {reason}", files[input].display()),
+        format_args!("{which} gives no witness: {reason}"),
     )
 }

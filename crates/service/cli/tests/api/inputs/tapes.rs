@@ -54,6 +54,18 @@ fn run(folder: &Folder, args: &str) -> (i32, String) {
     (output.status.code().unwrap(), String::from_utf8_lossy(&output.stderr).into())
 }
 
+#[test]
+fn prove_says_which_input_of_a_file_failed() {
+    let folder = Folder::new();
+    circom::compile(folder.0.path(), "good", &squares(0));
+    folder.run(0, "setup --gates 512 --insecure-seed 1 --out srs");
+    folder.run(0, "keygen --srs srs --circuit good.r1cs --out keys");
+    fs::write(folder.path("both"), r#"[{"x": 1}, {"y": 1}]"#).unwrap();
+    let files = "--calculator good.wasm --input both --cache cache --proof proof --public public";
+    let (status, said) = run(&folder, &format!("prove --keys keys {files}"));
+    assert!(status == 1 && said.contains("input 1 (both) gives no witness"), "{said}");
+}
+
 #[tokio::test]
 async fn a_command_leaves_a_tape_for_the_next_and_a_wrong_one_fails_no_proof_or_job() {
     let service = Service::start(SMALL).await;
