@@ -20,7 +20,7 @@ The record of a barrier has each reply's digest and signature, as it had before 
 | care | from when | the run waits |
 |---|---|---|
 | kept in memory | its start | |
-| stored | its end with no proof, or a planned change of leader | no |
+| stored | its end with no proof, or the stop of a coordinator with no standby | no |
 | stored and awaited | any replay that may convict, blame, or a second attempt; always with `--mark-lag 0` | yes |
 
 A body that the bucket refuses is given up once its run is proved. Until then each such run kept 7 MiB in the leader, and its receipt waited. Runs that end with no proof keep theirs, and 256 of those hold their tenant back.
@@ -58,5 +58,5 @@ The run now remembers who stood in for each chunk, and asks that worker for the 
 
 ## What it costs
 
-After a crash, each live run is asked again from its first long barrier, which takes a round trip for each. In the prototype, proofs paused for 3.9 s after a kill in place of 1.8, though the jobs that it hit were no later. **That pause has not been timed on the finished change.** [Its gain](barrier-waits-for-etcd.md) was timed together with the marks'.
+After a crash, each live run was asked again from its first long barrier, which took a round trip for each, [and now takes one](takeover-pause.md#all-lost-replies-at-once). In the prototype, proofs paused for 3.9 s after a kill in place of 1.8, though the jobs that it hit were no later. **That pause has not been timed on the finished change.** [Its gain](barrier-waits-for-etcd.md) was timed together with the marks'.
 If an entry is destroyed in both copies and in the marks, nothing reads the signatures in the entries after it. With stored bodies, the audit still judges those.

@@ -49,6 +49,42 @@ In two runs latency rose six seconds after the store's member was killed, and we
 
 A last run had timers on time, at 3 batches a second with no straggler or churn. The median was 1.6 s, and stayed there after the member was killed. That blow paused proofs for 1.9 s, and the slowest batch took 3.2 s. A killed leader paused them for 2.0 s, and the slowest took 2.5 s. Chance alone leaves such gaps at that rate.
 
+## All lost replies at once
+
+On real machines a change of leader still [stopped a busy cell for 3.3 s](the-target.md#the-tenth-question). We traced three with 250 taped workers at 3.5 batches a second, at a load average of 160. So again the order is sound, and the times are upper bounds.
+
+| seconds after the blow | a kill | SIGTERM | a kill |
+|---|---:|---:|---:|
+| The old leader has resigned | | 1.3 | |
+| Another leads | 1.9 | 2.0 | 0.7 |
+| 98% of the workers have joined | 2.3 | 2.5 | 1.1 |
+| The first inherited job gets new work | 3.6 | 4.1 | 5.4 |
+
+The longest part came after the workers were back, while they stood idle. Each run waited for the fleet to gather, and then asked for its lost replies one barrier at a time. Every such barrier took its farthest worker's round trip. The core thread also checked each reply's signature again, though the gateway just had.
+A planned handover avoided that by storing all bodies, for which it used its whole second. The next leader then read them back.
+
+| option | result |
+|---|---|
+| Store bodies earlier. | It puts ten PUTs a job [back on the bucket](bodies-only-in-doubt.md). Not built. |
+| Let the scheduler ask several barriers of a run. | All its books have one barrier for a run. Not built. |
+| Workers send their cached replies with the hello. | It changes the protocol. Not built. |
+| **Ask for them beside the scheduler, as each signer joins.** | Chosen. |
+
+The journal has each barrier's query and signers, so all requests are known as the run is loaded. That includes the open barrier's. A worker is sent only those that its hello lists. So it computes nothing, sees no new challenge, and need not wait for the others to gather. The run holds each reply until its barrier opens, and then checks it like any other. The scheduler still asks for whatever is missing.
+
+A leader that has a standby now stores no bodies as it hands over. A worker that leaves just then has its chunk computed again, as after a crash.
+
+| the model: what a kill adds to a job, s | early in the job | halfway | late |
+|---|---:|---:|---:|
+| Before | 0.62 | 1.76 | 2.17 |
+| After | 0.47 | 1.04 | 1.36 |
+
+That is `simulate-fleet --scenario failover --jobs 3 --workers 64 --chunks 512 --log-chunk 15`, in virtual time. With 128 chunks most replies lie in their records, and one job of five gained 0.1 s.
+**The gain on real processes is not measured.** The same trace with the change ran at load averages of 200 to 400, where a job with no fault took 15 s.
+
+**What is left.** A kill is noticed after 0.5 s, which is two heartbeats. A shorter wait would let a standby that only lacks a route to the leader unseat it. Opening a term took 0.2 s at best. The hello and the replies each take a round trip of the farthest worker, and new jobs still wait 0.3 s for quiet.
+With workers 180 ms away, a handover thus takes at least 0.6 s before a proof's last computation. **So the aim of 0.5 s cannot be met** unless workers greet a standby before it leads.
+
 ## The wait today
 
 A new leader reads who is banned, who is proven and who has left, and measures costs again. It assigns nothing until workers have stopped arriving for 0.3 s.

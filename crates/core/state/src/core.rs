@@ -480,6 +480,7 @@ impl Core {
             Stuck(run) => self.ledger.rerun(run),
             Lied { run, worker, request } => self.fleet.timelines.mark_lie(run, worker, request),
             Recall(worker, recall) => self.fleet.order(worker, Order::Recall(recall)),
+            Recollect(worker, run) => self.fleet.recollect(worker, run, &self.proving),
             Release(worker, run) => self.fleet.release(worker, run),
             Convicted(verdict) => {
                 self.fleet.ban((&verdict).into());

@@ -22,7 +22,7 @@ use crate::{
     task_error::TaskError,
 };
 
-/// The longest that a leader who makes way waits for its bodies to be stored.
+/// The longest that a lone coordinator which stops waits for its bodies to be stored.
 const HANDING_OVER: Duration = Duration::from_secs(1);
 
 /// The I/O of a [`Stored`].
@@ -164,8 +164,8 @@ async fn load_body(body: &Stored, blobs: &Blobs) -> Result<Option<Body>, Error> 
     }
 }
 
-/// Comes before a planned end of the term, so that the next leader need ask for no reply again.
-/// That only saves time, so a slow bucket is not waited for.
+/// For a coordinator that stops and has no standby, since its workers may be gone when it returns. A
+/// standby gets the replies sooner from them. It only saves time, so a slow bucket is not waited for.
 pub(crate) async fn store_bodies(leader: &Leader) {
     let store = async {
         let tasks = leader.peek(|it| it.core.proving(|it| it.store_all_bodies())).await.ok()?;

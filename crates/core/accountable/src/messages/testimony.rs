@@ -63,6 +63,14 @@ impl Testimony {
         let is_it = self.answer.digest() == Digest::of(answer);
         is_it.then(|| Reply::check(self.worker, self.request, answer.clone(), self.signature))?
     }
+
+    /// The same for another reply's answer. If that is this very reply, it has been checked already.
+    pub(crate) fn reply_like(&self, other: &Reply) -> Option<Reply> {
+        match *self == Self::from(other).brief() {
+            true => Some(other.clone()),
+            false => self.reply(other.answer()),
+        }
+    }
 }
 
 impl From<&Reply> for Testimony {

@@ -161,7 +161,7 @@ impl Run {
         } else if is_plausible {
             // A lost answer that comes back is still its first signer's, to be paid or blamed for.
             let first = lost.filter(|_| !is_convicts && earlier.is_none());
-            let (kept, late) = match first.and_then(|it| it.reply(reply.answer())) {
+            let (kept, late) = match first.and_then(|it| it.reply_like(&reply)) {
                 Some(first) => (first, self.journal.late(barrier, chunk).to_vec()),
                 None => (reply.clone(), rivals.late),
             };

@@ -15,6 +15,7 @@ mod durable;
 mod early;
 mod inquiries;
 mod journal;
+mod recollection;
 mod unfinished;
 mod worklog;
 
@@ -42,6 +43,7 @@ pub use self::{
         Answered, Body, Entry, Finding, Findings, Head, Journal, Late, Record, ShortDigest,
         Signatures,
     },
+    recollection::Lost,
     worklog::{Line, Part},
 };
 use self::{
@@ -50,6 +52,7 @@ use self::{
     blame::{Attempt, Blame, Depth, Move},
     computation::{Kind, Learnt, Passed, Purpose, Stand},
     early::Early,
+    recollection::Recollection,
 };
 use crate::{Address, Reply};
 
@@ -71,6 +74,7 @@ pub struct Run {
     repeats: BTreeMap<usize, BTreeMap<u32, Reply>>,
     blame: Option<Blame>,
     ahead: Option<Ahead>,
+    recollection: Recollection,
     early: Option<Early>,
     /// Whether that has ended the attempt, and the next has not begun.
     is_cut_short: bool,
@@ -154,6 +158,7 @@ impl Run {
         let mut run = Self {
             signers: vec![None; assignment.chunks() as usize],
             stand_ins: BTreeMap::new(),
+            recollection: Recollection::of(&assignment, &journal, combiner.query()),
             assignment: Arc::new(assignment),
             max_attempts,
             is_acknowledged: false,
@@ -274,6 +279,7 @@ impl Run {
         (self.blame, self.is_cut_short) = (None, false);
         self.open(combiner, false);
         self.take_held_replies();
+        self.take_recollected();
     }
 
     fn combined(&mut self, passed: Passed, answers: Vec<ShortDigest>, stand: Stand) {

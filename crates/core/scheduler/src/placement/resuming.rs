@@ -21,6 +21,11 @@ impl Scheduler {
         self.urgent.extend(worker.parts.keys().filter(is_placed));
     }
 
+    /// Whether the worker said so of this request.
+    pub fn knows(&self, address: Address, request: Digest) -> bool {
+        self.fleet.workers.get(&address).is_some_and(|it| it.begun.contains(&request))
+    }
+
     /// Each usable worker with each chunk whose wanted request it has begun.
     pub(crate) fn begun(&self, id: Id) -> impl Iterator<Item = (Address, u32)> {
         let run = &self.runs[&id];

@@ -1,6 +1,7 @@
 //! The scheduler as the workers meet it: sessions and bans, reports in and orders out.
 
 mod capacity;
+mod recollecting;
 mod timeline;
 
 use std::{
@@ -9,6 +10,7 @@ use std::{
 };
 
 use shardproof_capacity::Sizing;
+use shardproof_digest::Digest;
 use shardproof_protocol::{
     Address, Dropped, Hello, Id, Order, Report, Source,
     api::{ApiError, ErrorCode, Overview, Span, SpanOutcome, Timeline, WorkerState, WorkerStatus},
@@ -58,6 +60,8 @@ pub struct Fleet {
     banned: BTreeSet<Address>,
     /// Convicts who are dismissed once their verdicts are durable.
     condemned: BTreeSet<Address>,
+    /// The requests that each worker was sent for [`recollecting`], with their runs.
+    recollecting: BTreeMap<Address, BTreeMap<Digest, Id>>,
     pub(crate) timelines: Timelines,
     supply: Supply,
     requests: u64,
@@ -74,6 +78,7 @@ impl Fleet {
             sessions_so_far: 0,
             banned: BTreeSet::new(),
             condemned: BTreeSet::new(),
+            recollecting: BTreeMap::new(),
             timelines: Timelines::default(),
             supply: Supply::new(now, sizing),
             requests: 0,
@@ -124,6 +129,7 @@ impl Fleet {
     pub fn leave(&mut self, session: SessionId) {
         if self.sessions.get(&session.worker) == Some(&session) {
             self.sessions.remove(&session.worker);
+            self.recollecting.remove(&session.worker);
             self.scheduler.leave(session.worker);
             self.events.push_back(Event::Left(session.worker));
             self.timelines.close_all(session.worker, self.now);
@@ -167,10 +173,14 @@ impl Fleet {
             Report::Reply(reply) => {
                 let (request, answered) =
                     (reply.request(), scheduler.answered(worker, reply.request()));
-                let answered = answered.filter(|_| !self.banned.contains(&worker));
-                let outcome = match answered.is_some_and(|it| proving.replied(it, reply)) {
-                    true => SpanOutcome::Answered,
-                    false => SpanOutcome::Overtaken,
+                let is_banned = self.banned.contains(&worker);
+                let outcome = match answered {
+                    None if !is_banned => return self.recollected(reply, proving),
+                    Some(answered) if !is_banned => match proving.replied(answered, reply) {
+                        true => SpanOutcome::Answered,
+                        false => SpanOutcome::Overtaken,
+                    },
+                    _ => SpanOutcome::Overtaken,
                 };
                 self.timelines.close(worker, request, self.now, outcome);
             }

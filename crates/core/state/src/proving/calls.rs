@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use shardproof_accountable::Lost;
 use shardproof_digest::Digest;
 use shardproof_protocol::{Address, Id, Reply, Request, api::Overview};
 use shardproof_scheduler::{Answered, Demand};
@@ -154,14 +155,15 @@ impl Proving {
     }
 
     pub(crate) fn joined(&mut self, worker: Address) {
-        self.runs.joined(worker)
+        self.runs.joined(worker);
+        self.runs.recollect(&mut self.cx, worker)
     }
 
     pub(crate) fn left(&mut self, worker: Address) {
         self.runs.left(&mut self.cx, worker)
     }
 
-    /// This leader is about to make way. Returns the tasks to wait for.
+    /// This leader is about to stop, and has no standby. Returns the tasks to wait for.
     pub fn store_all_bodies(&mut self) -> Vec<u64> {
         self.runs.store_all_bodies(&mut self.cx)
     }
@@ -228,6 +230,19 @@ impl Proving {
     /// Returns whether it was the first reply to a wanted request.
     pub fn replied(&mut self, answered: Answered, reply: Reply) -> bool {
         self.runs.replied(&mut self.cx, answered, reply)
+    }
+
+    pub(crate) fn lost_with(
+        &self,
+        id: Id,
+        worker: Address,
+    ) -> impl Iterator<Item = (Digest, &Lost)> {
+        let run = self.runs.run(id).filter(|_| self.runs.is_asking(id));
+        run.into_iter().flat_map(move |run| run.lost_with(worker))
+    }
+
+    pub(crate) fn recollected(&mut self, id: Id, reply: Reply) {
+        self.runs.with_run(&mut self.cx, id, |run| run.recollected(reply));
     }
 
     /// The workers cannot answer this chunk's request.

@@ -124,6 +124,8 @@ pub enum Event {
     Convicted(VerdictRecord),
     /// The worker is to hand back a piece of a lost slice.
     Recall(Address, Recall),
+    /// The worker may have replies that the run lacks, since they died with an earlier leader.
+    Recollect(Address, Id),
     /// The worker may now forget the run.
     Release(Address, Id),
 }

@@ -15,7 +15,7 @@ use shardproof_prover::fixture::Fixture;
 use crate::{
     late_trials::first_lies,
     rig::CIRCUIT,
-    service::{Script, Service, truth},
+    service::{CHUNKS, Script, Service, truth},
     trailing::with_lag,
     trial::credits,
 };
@@ -155,6 +155,45 @@ async fn the_next_leader_asks_for_each_reply_of_the_worker_who_has_it() {
     assert!(again.iter().any(|it| it.0 == 0));
     assert_eq!(Vec::from_iter(again.difference(&answered)).first(), None);
     assert_eq!(entries(&service), recorded, "the same replies need no new entry");
+}
+
+/// No time passes, so the scheduler still waits for the fleet to gather.
+#[tokio::test]
+async fn workers_that_list_their_requests_are_asked_for_all_barriers_at_once() {
+    let service = Service::with_cut(4, Fixture::generated(Kind::Random, 3000, 0, 2)).await;
+    let mut service = at_the_opening(service, all_but_the_opening).await;
+    let before = BTreeSet::from_iter(std::mem::take(&mut service.asked));
+    service.list_requests = true;
+    service.elect_on(service.store.clone());
+    // As a term's driver does, so that there is something to mark.
+    service.core.commit(Vec::new());
+    while service.asked.is_empty() {
+        service.step(truth).await;
+    }
+    assert_eq!(BTreeSet::from_iter(service.asked.clone()), before);
+    for _ in 0..100 {
+        service.step(truth).await;
+    }
+    let wanted = service.core.proving(|it| it.demands()[0].question.clone()).unwrap().wanted.len();
+    let opened = before.iter().filter(|it| it.1 == "open").count();
+    assert_eq!(wanted + opened, service.cut.slices.len(), "only the rest of the opening is left");
+    service.run(SECOND, truth).await;
+    assert!(service.is_proved());
+    assert_eq!(service.asked.len(), before.len() + wanted);
+}
+
+#[tokio::test]
+async fn one_that_gives_another_answer_the_second_time_is_convicted() {
+    let service = Service::with_cut(4, Fixture::generated(Kind::Random, 3000, 0, 2)).await;
+    let mut service = at_the_opening(service, all_but_the_opening).await;
+    service.list_requests = true;
+    service.elect_on(service.store.clone());
+    let lies: Script = |worker, it| match it.query.name() {
+        "table" if worker == 0 => vec![(it.place.chunk + 1) % CHUNKS],
+        _ => truth(worker, it),
+    };
+    service.run(5 * SECOND, lies).await;
+    assert!(service.is_proved() && service.faulty() == 1);
 }
 
 #[tokio::test]

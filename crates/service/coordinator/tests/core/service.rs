@@ -56,6 +56,9 @@ pub struct Service {
     pub asked: Vec<(u8, &'static str, u32)>,
     /// The chunks that each worker has state for.
     pub held: BTreeSet<(u8, Id, u32)>,
+    /// The requests that each has been sent. It lists them as it joins, if `list_requests` is set.
+    begun: BTreeSet<(u8, Digest)>,
+    pub list_requests: bool,
     pub told: Vec<(u8, Order)>,
     /// What a worker sends when this piece is recalled, if anything. At first none has kept a slice.
     pub hands_back: fn(u8, Bytes) -> Option<Bytes>,
@@ -96,6 +99,8 @@ impl Service {
             stalled: None,
             asked: Vec::new(),
             held: BTreeSet::new(),
+            begun: BTreeSet::new(),
+            list_requests: false,
             told: Vec::new(),
             hands_back: |_, _| Some(Bytes::new()),
             have_keys: false,
@@ -109,7 +114,10 @@ impl Service {
     pub fn join(&mut self, worker: u8) {
         let chunks = self.held.iter().filter(|held| held.0 == worker).map(|held| (held.1, held.2));
         let keys = self.cut.shards.iter().filter(|_| self.have_keys).map(|it| Digest::of(it));
-        let hello = Hello { chunks: chunks.collect(), keys: keys.collect(), ..Hello::default() };
+        let begun = self.begun.iter().filter(|it| self.list_requests && it.0 == worker);
+        let (chunks, keys, begun) =
+            (chunks.collect(), keys.collect(), begun.map(|it| it.1).collect());
+        let hello = Hello { chunks, keys, begun, ..Hello::default() };
         self.sessions.insert(self.core.join(address(worker), hello).unwrap(), worker);
     }
 
@@ -233,6 +241,7 @@ impl Service {
         }
         let Order::Assign { request, .. } = order else { return self.told.push((worker, order)) };
         self.asked.push((worker, request.query.name(), request.place.chunk));
+        self.begun.insert((worker, request.digest()));
         self.held.insert((worker, request.job.run, request.place.chunk));
         for chunk in script(worker, &request) {
             let answer = self.cut.chunk(chunk).answer(&request.query, Some(&self.cut.basis(chunk)));

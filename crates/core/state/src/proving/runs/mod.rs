@@ -75,8 +75,11 @@ struct Live {
     roll: Option<Allowlist>,
     workload: Workload,
     slice_bytes: Vec<u64>,
-    /// Whether workers may have answered its open barrier for an earlier leader.
+    /// Whether workers may have answered its open barrier for an earlier leader, or that leader
+    /// alone knew who has its chunks.
     is_resumed: bool,
+    /// Whether it has had an answer that this leader's scheduler asked for.
+    is_placed: bool,
     /// Those whose answers an earlier leader recorded.
     signers: Vec<Address>,
     bodies: Bodies,
@@ -231,6 +234,7 @@ impl Runs {
         Answered { run, barrier, chunk, rivals }: Answered,
         reply: Reply,
     ) -> bool {
+        self.live.entry(run).and_modify(|live| live.is_placed = true);
         self.with_run(cx, run, |run| run.replied(barrier, chunk, reply, rivals)).unwrap_or(false)
     }
 
@@ -268,6 +272,8 @@ impl Runs {
             let answered =
                 run.journal().lines(false).into_iter().filter(|it| it.part != Part::Late);
             let signers = Vec::from_iter(BTreeSet::from_iter(answered.map(|it| it.worker)));
+            let back = signers.iter().filter(|it| self.connected.contains(it));
+            back.for_each(|&signer| cx.emit(Event::Recollect(signer, id)));
             let live = self.insert(cx, run, places);
             (live.is_resumed, live.signers) = (true, signers);
             self.with_run(cx, id, |run| {
@@ -275,6 +281,13 @@ impl Runs {
                 convicts.into_iter().for_each(|convict| run.evict(convict));
             });
         }
+    }
+
+    /// The worker has just joined.
+    pub fn recollect(&self, cx: &mut Context, worker: Address) {
+        let resumed = self.live.iter().filter(|(_, live)| live.is_resumed);
+        let own = resumed.filter(|(_, live)| live.signers.binary_search(&worker).is_ok());
+        own.for_each(|(&id, _)| cx.emit(Event::Recollect(worker, id)));
     }
 
     /// Calls a run, unless it has ended, and carries out what it then asks for.
@@ -318,6 +331,7 @@ impl Runs {
             roll: None,
             workload,
             is_resumed: false,
+            is_placed: false,
             signers: Vec::new(),
             bodies: Bodies::default(),
             held: None,

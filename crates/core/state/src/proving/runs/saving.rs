@@ -37,7 +37,7 @@ impl Runs {
         live.is_resumed = live.is_resumed
             && match record.head {
                 Head::Passed { barrier, .. } => {
-                    barrier < cx.journals[&id].heads().barriers_passed()
+                    !live.is_placed || barrier < cx.journals[&id].heads().barriers_passed()
                 }
                 Head::Rewound { .. } => false,
                 Head::Piece | Head::Unfinished { .. } | Head::Repeated { .. } => true,
