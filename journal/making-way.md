@@ -48,7 +48,22 @@ In [the ninth question](the-target.md#the-ninth-question) a leader with half of 
 | One napping thread also overslept when its own core was busy or taken. | We first suspected the leader's own bursts. But beside 32 busy threads on eight cores, one thread read at most 10%. Four threads read at most 1%. | Four threads. |
 
 On the taped load, a leader that was frozen half of the time now read 0.42 to 0.47, and otherwise at most 0.07, at a load average of 90.
-Its standbys shared its cores, and do not count what it would leave them. So on one crowded machine it stays.
+Its standbys shared its cores, and do not count what it would leave them. So on one crowded machine it stayed.
+
+## Two more faults of the rule
+
+**A standby took its leader for a neighbour.** That is why [one cell's starved leader stayed](one-cell-collapse.md#on-a-quiet-machine), where the three coordinators share fourteen cores. If it uses six of them, it leaves a standby about seven. For that load its speed is 0.58, against the leader's 0.5. With three cells each uses less, which hid it.
+A standby whose advertised host is the leader's now counts the leader's cores as its own, up to what it may use. A wrong match adds only what the leader uses, so it moves no cell to a standby with nothing to spare. We did not put the kernel's boot id in the plea, since that changes a notice, and cloned machines may share one.
+
+| 250 taped workers, four shared cores, a load average of 190, one run each | before | after |
+|---|---:|---:|
+| A standby's room at the first plea, in cores | 0.8 | 1.1 |
+| The first plea at which it is the better, s after the starving began | 8.5 | 3.7 |
+| The leader has an offer | 12.8 | 5.8 |
+
+The two ran at once, on different cores with other neighbours, and the leaders found room for 1.6 and 2.1.
+
+**An overloaded leader passed for a far one.** At twice the load that two cores could prove, each of two runs changed its leader twice, and three of those four changes were by an offer. The pleas had distances of 125 to 650 ms, while the standbys on the same cores measured 5 to 27. A probe waits for the leader's threads at each of its several turns, and a call to the core only once. So the distance was up to six times the wait, of which the rule forgave one. It now forgives eight.
 
 ## The first rule
 
@@ -74,7 +89,7 @@ Two older rules asked no standby, and [are gone](bugs/silent-fleet-causes-electi
 | the leader | the standby | after about |
 |---|---|---|
 | has jobs, and is late for want of CPU: a neighbour, a quota, its host or another cell takes it | would be 1.5 times as quick with that load | 4 s |
-| has jobs, and its round trips to etcd and the bucket add up to over 80 ms | takes two thirds of that, less 80 ms | 8 s |
+| has jobs, and its round trips to most of etcd and to the bucket add up to over 80 ms, beyond eight times its calls' wait | takes two thirds of that, less 80 ms | 8 s |
 | has jobs, and no worker that answers | hears over twice as many workers | 9 s |
 | cannot write to the bucket, or read another cell's bans | can | 9 s |
 | has less than 64 MiB of disk, not counting what uploads take | has more | 9 s |

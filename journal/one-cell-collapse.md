@@ -68,4 +68,4 @@ The run of six cells is of the later 0e67fd47, on another such machine, so it co
 | A coordinator's peak MiB | 2,367; 2,735; 2,503 | 2,889; 2,325; 2,223 | 1,341; 1,179 | 1,289 |
 | CPU that the host withheld, % | 0.1; 0.1; 0.7 | 1.6; 0.6; 0.1 | 0.5; 0.1 | 0.2 |
 
-**The old commit did not collapse here either, so these runs do not show what the fix gains.** One cell misses the times with both. Most of its late jobs fall around the starved leader, and no log of those six runs has a standby's offer to take over. Three cells meet the times, and six gain nothing on three coordinators.
+**The old commit did not collapse here either, so these runs do not show what the fix gains.** One cell misses the times with both. Most of its late jobs fall around the starved leader, and no log of those six runs has a standby's offer to take over. [The cause was found later](making-way.md#two-more-faults-of-the-rule). Three cells meet the times, and six gain nothing on three coordinators.

@@ -8,7 +8,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::PERIOD;
-use super::machine::Machine;
+use super::machine::{Machine, allowed_cores};
 use super::rule::{Condition, HEARING, LATE, Plight, Standby};
 use crate::{Leader, Node};
 
@@ -71,8 +71,10 @@ impl Node {
 }
 
 /// `None` if this standby could not lead at all.
-pub(super) async fn standby(node: &Node, plight: Plight) -> Option<Standby> {
+pub(super) async fn standby(node: &Node, advertise: &str, plight: Plight) -> Option<Standby> {
     let (machine, distance) = node.standing().await?;
+    let (leader, used) = (node.followed().unwrap_or_default(), plight.condition.machine.used);
+    let machine = machine.without_leader([advertise, &leader], used, allowed_cores());
     let has_bucket = node.vitals.blob_trouble.borrow().is_none();
     let cannot_write = plight.condition.cannot_write && !node.blobs().takes_writes().await;
     has_bucket.then(|| Standby {

@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
+use tonic::codegen::http::Uri;
 
 /// Three periods of a container's quota.
 const WATCH: Duration = Duration::from_millis(300);
@@ -66,6 +67,17 @@ impl Machine {
         });
         let whole @ Self { room, used, .. } = measured.await.unwrap_or(Self::AMPLE);
         Self { room: (room - used * (1.0 - share)).max(0.0), used: used * share, ..whole }
+    }
+
+    /// For a standby with so many `cores`. If its address and the leader's have one host, what the
+    /// leader has `used` is no neighbour's, and would come with the cell.
+    pub(super) fn without_leader(self, addresses: [&str; 2], used: f64, cores: f64) -> Self {
+        match addresses.map(|url| Some(url.parse::<Uri>().ok()?.host()?.to_owned())) {
+            [Some(own), Some(leaders)] if own == leaders => {
+                Self { room: (self.room + used).min(cores), ..self }
+            }
+            _ => self,
+        }
     }
 
     fn after(self, before: Option<Self>) -> Self {
@@ -170,7 +182,7 @@ impl Ticks {
 }
 
 /// The standard library rounds a quota to whole cores, and to at least one.
-fn allowed_cores() -> f64 {
+pub(super) fn allowed_cores() -> f64 {
     let whole = std::thread::available_parallelism().map_or(1, usize::from) as f64;
     let groups = fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
     let quota = |group: &Path| {

@@ -67,7 +67,7 @@ pub(crate) async fn take_part(node: &Node, advertise: &str) -> Infallible {
         let leader = tokio::select! {
             biased;
             leader = node.elected() => leader,
-            never = answer(&**metadata, vitals, advertise, |it| gauges::standby(node, it)) => return never,
+            never = answer(&**metadata, vitals, advertise, |it| gauges::standby(node, advertise, it)) => return never,
         };
         let term = &*leader.log;
         let is_unreached = watch::Sender::new(false);

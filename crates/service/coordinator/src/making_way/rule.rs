@@ -18,6 +18,9 @@ const LATE_FOR: Duration = Duration::from_millis(1400);
 pub(super) const LATE: Duration = Duration::from_millis(3);
 /// A difference in the distance to the stores counts from here on.
 const FAR: Duration = Duration::from_millis(80);
+/// A leader's probes of the stores queue for its own threads at each of several turns, and a call to
+/// its core only once. Under overload they took up to six times as long.
+const WAITS_A_PROBE: u32 = 8;
 /// A standby must be so many times as quick,
 const MARGIN: f64 = 1.5;
 /// or twice that if it has made way itself within this time, in case the measurements mislead.
@@ -70,14 +73,19 @@ pub(super) struct Standby {
 impl Plight {
     /// Whether any standby could do clearly better.
     pub fn is_serious(&self) -> bool {
-        let Condition { unread_cells, is_disk_full, cannot_write, distance, .. } = self.condition;
-        let is_late = self.lacks_cpu() || distance > FAR + self.wait;
+        let Condition { unread_cells, is_disk_full, cannot_write, .. } = self.condition;
+        let is_late = self.lacks_cpu() || self.least_distance() > FAR;
         is_late
             || self.is_unreached
             || self.lacks_workers
             || unread_cells != 0
             || is_disk_full
             || cannot_write
+    }
+
+    /// What its own load does not explain of its distance.
+    fn least_distance(&self) -> Duration {
+        self.condition.distance.saturating_sub(WAITS_A_PROBE * self.wait)
     }
 
     /// Whether its calls are late, and an ample machine would be clearly quicker.
@@ -125,7 +133,7 @@ impl Standby {
         let has_more_cpu = plight.lacks_cpu()
             && outruns(ours, theirs, margin)
             && own.distance <= leader.distance + FAR + *wait;
-        let is_nearer = leader.distance > own.distance.mul_f64(margin) + FAR + *wait;
+        let is_nearer = plight.least_distance() > own.distance.mul_f64(margin) + FAR;
         has_more_cpu || is_nearer && !outruns(theirs, ours, MARGIN)
     }
 }
@@ -222,6 +230,31 @@ pub(super) mod tests {
         ] {
             assert!(!moves(leader(late, 400), standby(idle)), "{case}");
         }
+    }
+
+    /// As measured on two cores, at twice the load that they could prove.
+    #[test]
+    fn an_overloaded_leader_is_not_taken_for_a_far_one() {
+        let idle = Condition { distance: ms(5), ..on(machine(0.83, 0.0, 0.01)) };
+        for (distance, wait) in [(440, 71), (252, 140), (649, 129)] {
+            let full = Condition { distance: ms(distance), ..on(machine(0.84, 0.77, 0.0)) };
+            assert!(!moves(leader(full, wait), standby(idle)), "{distance} ms");
+        }
+        assert!(moves(leader(at(600), 40), standby(SOUND)), "it is busy, and far too");
+    }
+
+    /// As on the taped load: three coordinators share fourteen cores, and the leader would use twelve.
+    #[test]
+    fn a_standby_on_a_busy_leaders_machine_counts_the_cores_that_the_leader_would_leave() {
+        let (own, leaders) = ("http://host:7400", "http://host:7410");
+        let relieves = |late: Machine, idle: Machine, at| {
+            let idle = idle.without_leader([own, at], late.used, 14.0);
+            moves(leader(on(late), 20), standby(on(idle)))
+        };
+        let (frozen, beside) = (machine(13.0, 6.0, 0.5), machine(7.0, 0.0, 0.0));
+        assert!(relieves(frozen, beside, leaders));
+        assert!(!relieves(frozen, beside, "http://other:7400"), "a neighbour has those cores");
+        assert!(!relieves(machine(13.0, 13.0, 0.0), machine(0.0, 0.0, 0.0), leaders), "it is full");
     }
 
     #[test]
