@@ -74,6 +74,21 @@ In the first of those the leader changed twice, and `/metrics` mostly took over 
 - The window holds runs back, and not uploads. About four batches a second were still acknowledged, on the same cores.
 - The leader never counted as full by its cores, since it got only half of them. Its calls waited 40 to 160 ms.
 
+### Holding uploads back
+
+Both causes were then mended, and [a third](making-way.md#two-more-faults-of-the-rule) was found: the overloaded leader made way for its equals.
+
+- The leader is full by its cores if it takes four fifths of what neighbours and its quota leave it.
+- While there is a window, a tenant may have three batches that are arriving or queued. A call for a later one waits before anything is read or recorded. So the leader has at most the window's jobs and three for each tenant, beside those that it took before.
+
+| option | why not |
+|---|---|
+| Refuse with `queue_full`. | A client gives up after a minute of refusals, so a backlog that is accepted today would fail. Only a batch that is a whole queue ahead is refused. |
+| Hold the upload after it has opened, as [its turn](uploads-overlap.md) does. | Each then has a record and a run, and the ledger's calls read all open uploads. |
+| One line for all tenants. | The scheduler shares the fleet among the tenants that have a job waiting, so each must have one. |
+
+A batch waits only while its tenant's earlier ones move on at least every 30 s. A call with over 1,024 public inputs does not wait, since it holds memory that those need.
+
 ## What failed
 
 - **Slack from the 88th percentile of lateness** gained as much. But an eighth of the workers could then have put off every hedge by a second, and escaped their penalties. The median needs half of them.
@@ -96,3 +111,5 @@ One profile of 85404b6c on the taped load, with 1,000 workers and 4 jobs a secon
 So these changes can save a quarter at most while nobody is late, and **the aim of 17 ms a job is missed.** The rest is spread thinly, over cache misses and freeing what other threads allocated. Signing notes of pay, on other threads, took half as much as the whole core thread.
 
 A later profile, of one cell with 1,000 workers and about 3 jobs a second, had 31 ms of CPU a job in that thread. Planning was 27% of it, reports 19%, tasks' results 12% and building orders 9%. No function had over 8% by itself, so we changed none. The aim would take fewer requests, or a thread for each run's replies.
+
+A third profile, with 500 workers and 2.3 jobs a second on a crowded machine, had about 25 ms a job. The scheduler's plans were 32% of it, workers' reports 20%, encoding a barrier's replies for their digest 11%, and building orders 9%. Taking that encoding off the thread would leave 22 ms, so it was not built.

@@ -233,6 +233,11 @@ impl Scheduler {
         };
     }
 
+    /// Whether there is such a window, since the leader has lately been the limit.
+    pub fn has_window(&self) -> bool {
+        self.admission.window.is_some()
+    }
+
     /// Work that nobody is doing must not keep other jobs from an idle fleet.
     pub(crate) fn overlook_stalled_runs(&mut self) {
         if self.fleet.fleet_stats.idle_share > 0.5 && self.admission.has_heads() {

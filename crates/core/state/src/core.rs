@@ -191,9 +191,14 @@ impl Core {
         self.fleet.scheduler.heard_at(time);
     }
 
-    /// See [`Scheduler::note_leader`].
-    pub fn note_load(&mut self, is_full: bool) {
+    /// See [`Scheduler::note_leader`]. While the leader is the limit, it returns
+    /// [`Ledger::first_held_batches`].
+    pub fn note_load(&mut self, is_full: bool) -> BTreeMap<String, u64> {
         self.fleet.scheduler.note_leader(is_full);
+        match self.fleet.scheduler.has_window() {
+            true => self.ledger.first_held_batches(),
+            false => BTreeMap::new(),
+        }
     }
 
     /// Calls the ledger, and carries out all that follows from that.

@@ -4,13 +4,17 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
+use crate::host::CpuTime;
+
 /// A step that takes longer delays every run noticeably.
 const LONG_STEP: Duration = Duration::from_millis(50);
 
 /// Its load is read this often.
 const READING_PERIOD: Duration = Duration::from_millis(250);
-/// It is full if it is busy for this share of the time, or the process on all its cores for that,
-const FULL: [f64; 2] = [0.95, 0.9];
+/// It is full if it is busy for this share of the time,
+const FULL_THREAD: f64 = 0.95;
+/// or the process takes this share of what its neighbours and its quota leave,
+const FULL_CORES: f64 = 0.8;
 /// and calls wait this long. A wait alone may have a cause that fewer jobs would not remove.
 const LONG_WAIT: Duration = Duration::from_millis(10);
 
@@ -82,24 +86,29 @@ impl CoreTime {
 /// The sums as they were when the load was last read.
 pub(crate) struct Reading {
     core: CoreTime,
-    cpu: Duration,
+    /// It is read only while calls wait.
+    cpu: Option<CpuTime>,
 }
 
 impl Reading {
-    /// `cpu` is the process's time for each of its cores.
-    pub(crate) fn new(core: CoreTime, cpu: Duration) -> Self {
-        Self { core, cpu }
+    pub(crate) fn new(core: CoreTime) -> Self {
+        Self { core, cpu: None }
     }
 
     /// Whether the leader has been full since the last reading, if the next is due.
-    pub(crate) fn next(&mut self, core: CoreTime, cpu: impl FnOnce() -> Duration) -> Option<bool> {
+    pub(crate) fn next(&mut self, core: CoreTime, cpu: impl FnOnce() -> CpuTime) -> Option<bool> {
         let time =
             Some(core.step_began - self.core.step_began).filter(|it| *it >= READING_PERIOD)?;
-        let last = std::mem::replace(self, Self { core, cpu: cpu() });
-        let busy = [core.total() - last.core.total(), self.cpu.saturating_sub(last.cpu)];
-        let is_busy = busy.into_iter().zip(FULL).any(|(busy, full)| busy > time.mul_f64(full));
-        let calls = (core.calls - last.core.calls) as f64;
-        Some(is_busy && core.waited - last.core.waited > LONG_WAIT.mul_f64(calls))
+        let calls = (core.calls - self.core.calls) as f64;
+        let do_calls_wait = core.waited - self.core.waited > LONG_WAIT.mul_f64(calls);
+        let last = std::mem::replace(self, Self { core, cpu: do_calls_wait.then(cpu) });
+        let fills_cores = self.cpu.zip(last.cpu).is_some_and(|(now, last)| {
+            let used = now.used.saturating_sub(last.used);
+            let free = now.free.zip(last.free).map_or(time, |(now, last)| now.saturating_sub(last));
+            used > (used + free).min(time).mul_f64(FULL_CORES)
+        });
+        let fills_thread = core.total() - last.core.total() > time.mul_f64(FULL_THREAD);
+        Some(do_calls_wait && (fills_thread || fills_cores))
     }
 }
 
@@ -107,19 +116,32 @@ impl Reading {
 mod tests {
     use super::*;
 
+    /// In the second of two seconds. Each has so many milliseconds of the thread's time, of used and
+    /// of free cores, and of a call's wait.
+    fn is_full(thread: u64, [used, free]: [u64; 2], wait: u64) -> bool {
+        let (start, ms) = (Instant::now(), Duration::from_millis);
+        let mut core = CoreTime::new(start);
+        let mut reading = Reading::new(core);
+        assert_eq!(reading.next(core, || unreachable!()), None);
+        let readings = [1, 2].map(|second| {
+            core.parts[0] += ms(thread);
+            core.begin_step(start + ms(1000 * second));
+            core.take_call(core.step_began - ms(wait));
+            reading
+                .next(core, || CpuTime { used: ms(used * second), free: Some(ms(free * second)) })
+        });
+        readings[1].unwrap()
+    }
+
     #[test]
     fn it_is_full_only_if_calls_wait_and_its_thread_or_its_cores_are_busy() {
-        let is_full = |thread: u64, cores: u64, wait: u64| {
-            let (start, ms) = (Instant::now(), Duration::from_millis);
-            let mut core = CoreTime::new(start);
-            let mut reading = Reading::new(core, Duration::ZERO);
-            assert_eq!(reading.next(core, || unreachable!()), None);
-            core.parts[0] = ms(thread);
-            core.begin_step(start + ms(1000));
-            core.take_call(start + ms(1000 - wait));
-            reading.next(core, || ms(cores)).unwrap()
-        };
-        assert!(is_full(990, 100, 30) && is_full(100, 990, 30));
-        assert!(!is_full(990, 990, 2) && !is_full(500, 500, 300));
+        assert!(is_full(990, [100, 900], 30) && is_full(100, [990, 10], 30));
+        assert!(!is_full(990, [990, 10], 2) && !is_full(500, [500, 500], 300));
+    }
+
+    #[test]
+    fn its_cores_are_those_that_neighbours_and_a_quota_leave_it() {
+        assert!(is_full(300, [550, 0], 40), "neighbours have the rest");
+        assert!(is_full(300, [990, 15_000], 40), "a quota keeps it from the free ones");
     }
 }

@@ -12,6 +12,15 @@ pub use shardproof_state::instruments::Instruments;
 /// A computation that must not hold up the runtime.
 pub type Work = Box<dyn FnOnce() + Send>;
 
+/// Processor time, divided by the number of cores that the process may use.
+#[derive(Clone, Copy, Default)]
+pub struct CpuTime {
+    /// By the process.
+    pub used: Duration,
+    /// What neither it nor its neighbours have used, if the system tells.
+    pub free: Option<Duration>,
+}
+
 /// The clock, the randomness and the threads. The simulator has its own.
 pub trait Host: Send + Sync {
     /// The time since 1970. It may jump.
@@ -33,9 +42,9 @@ pub trait Host: Send + Sync {
         true
     }
 
-    /// The processor time that the process has used, for each core that it may use.
-    fn cpu_time(&self) -> Duration {
-        Duration::ZERO
+    /// What the process has had of its cores so far.
+    fn cpu_time(&self) -> CpuTime {
+        CpuTime::default()
     }
 
     /// Waiting commits are made as one, up to this many writes. A crash can fall only between groups.
@@ -64,11 +73,14 @@ impl Host for OperatingSystem {
         Some(Arc::new(IdleCores))
     }
 
-    fn cpu_time(&self) -> Duration {
+    fn cpu_time(&self) -> CpuTime {
         static CORES: LazyLock<usize> =
             LazyLock::new(|| std::thread::available_parallelism().map_or(1, usize::from));
         let used = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
-        Duration::try_from(used).unwrap_or_default() / *CORES as u32
+        CpuTime {
+            used: Duration::try_from(used).unwrap_or_default() / *CORES as u32,
+            free: crate::making_way::free_time().map(|free| free / *CORES as u32),
+        }
     }
 }
 

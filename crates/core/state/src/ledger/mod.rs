@@ -7,6 +7,7 @@ mod deletion;
 mod directory;
 mod endings;
 mod generations;
+mod holding;
 mod housekeeping;
 mod kept;
 mod pauses;

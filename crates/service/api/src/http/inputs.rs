@@ -10,7 +10,8 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 
 use super::body::{Binary, JsonBody, JsonText};
 use super::generations::Named;
-use super::{Api, auth::Tenant, error::Answer, seen::Moment, uploads::Batch};
+use super::uploads::{Batch, Room};
+use super::{Api, auth::Tenant, error::Answer, seen::Moment};
 use crate::intake::Incoming;
 
 pub fn routes() -> OpenApiRouter<Api> {
@@ -82,6 +83,7 @@ async fn submit_inputs(
     Path(batch): Path<u64>,
     Query(Batch { circuit, deadline_s }): Query<Batch>,
     Named(generation): Named,
+    _: Room,
     JsonText(json, memory): JsonText,
 ) -> Answer<Json<JobStatus>> {
     let leader = api.node.leader()?.naming(generation);
@@ -116,6 +118,7 @@ async fn submit_stated_inputs(
     Path(batch): Path<u64>,
     Query(Batch { circuit, deadline_s }): Query<Batch>,
     Named(generation): Named,
+    _: Room,
     JsonBody(StatedInputs { public, inputs }, memory): JsonBody<StatedInputs>,
 ) -> Answer<Json<JobStatus>> {
     let json = (Bytes::from(Box::<str>::from(inputs).into_string()), memory);

@@ -1,7 +1,8 @@
 //! The ways to send a witness.
 
 use axum::Json;
-use axum::extract::{Path, Query, State};
+use axum::extract::{FromRequestParts, Path, Query, State};
+use axum::http::request::Parts;
 use serde::Deserialize;
 use shardproof_digest::Digest;
 use shardproof_protocol::Id;
@@ -12,10 +13,11 @@ use shardproof_protocol::api::{
 use utoipa::IntoParams;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
+use super::Api;
 use super::auth::{Bearer, Tenant};
 use super::body::{Binary, JsonBody};
+use super::error::{Answer, Refused};
 use super::generations::Named;
-use super::{Api, error::Answer};
 use crate::intake::Incoming;
 
 pub fn routes() -> OpenApiRouter<Api> {
@@ -40,6 +42,22 @@ pub(super) struct Batch {
     pub deadline_s: Option<u64>,
 }
 
+/// A full leader has room for the batch that the path names. Until then its body is not read.
+pub(super) struct Room;
+
+impl FromRequestParts<Api> for Room {
+    type Rejection = Refused;
+
+    async fn from_request_parts(parts: &mut Parts, api: &Api) -> Answer<Self> {
+        let Tenant(tenant) = Tenant::from_request_parts(parts, api).await?;
+        let batch = Path::<u64>::from_request_parts(parts, api).await;
+        if let (Ok(leader), Ok(Path(batch))) = (api.node.leader(), batch) {
+            leader.await_room(&tenant, batch).await?;
+        }
+        Ok(Self)
+    }
+}
+
 /// Submit a batch in one call
 ///
 /// The body is a .wtns file, which is sliced, stored and proved as it arrives. The answer is the
@@ -55,6 +73,7 @@ async fn submit_witness(
     Path(batch): Path<u64>,
     Query(Batch { circuit, deadline_s }): Query<Batch>,
     Named(generation): Named,
+    _: Room,
     witness: Incoming,
 ) -> Answer<Json<JobStatus>> {
     let leader = api.node.leader()?.naming(generation);

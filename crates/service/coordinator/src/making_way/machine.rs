@@ -109,6 +109,11 @@ impl Machine {
     }
 }
 
+/// For how long in all the CPUs that this process may run on have been free.
+pub(crate) fn free_time() -> Option<Duration> {
+    Ticks::read().map(|ticks| Duration::from_secs_f64(ticks.free / TICKS_A_SECOND))
+}
+
 /// Of one watch.
 fn stalled_share() -> f64 {
     let began = Instant::now();

@@ -9,6 +9,7 @@ mod bodies;
 mod early;
 mod first_batch;
 mod flood;
+mod holding;
 mod hostile;
 mod late_trials;
 mod ledger;
