@@ -36,4 +36,15 @@ A far leader then read offers only between two pleas, and named its heir before 
 Resigning takes 1.4 s for 1.9, and the rest is within the noise. **The aim of 6 s is missed.** etcd's leadership leaves after 3 s, the standby then needs 2.5 s to be sure, and opening a term with one far member takes 1.8.
 We did not build two quicker ways. A standby that seized the cell would lose the bodies in every handover. One that trusted two pleas would be misled by a leader's own burst of uploads.
 
+A standby was no nearer until etcd's leadership had left, since its probe went through that member. Both sides now time how soon most members answer by themselves, and the leader [stores no bodies](takeover-pause.md#all-lost-replies-at-once). One run each, side by side, at 3 batches a second and a load average of 240. The new build was not optimized.
+
+| seconds after its links slowed by 250 ms | before | after |
+|---|---:|---:|
+| It has an offer | 6.5 | 5.8 |
+| It has resigned | 7.7 | 6.9 |
+| Another leads | 8.7 | 8.3 |
+| The slowest batch | 9.2 | 10.2 |
+
+That is within the noise of the earlier runs, and **the aim is still missed.** Each plea, the offer and the heir's name take two calls to etcd, and each of those crosses the slow links once or twice.
+
 `bench --regions-ms 45` has one round trip for all pairs, since a proxy in front of a member cannot tell which other member calls. There a lone tiny batch took 1.5 s, against 0.27 s in one region. When the leader's region froze, no proof came for 6.1 s, and the slowest batch took 8.5 s.

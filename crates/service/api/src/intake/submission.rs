@@ -19,6 +19,9 @@ use super::{Intake, bad_request, sources};
 
 /// The reason is the tenant's own text, and it is kept with the job. Six cells of full size fit.
 const MAX_REASON_CHARS: usize = 700;
+/// A call with more public inputs does not wait for a full leader, since it holds memory that its
+/// tenant's earlier batches need.
+const MOST_HELD_INPUTS: usize = 1024;
 
 impl Intake {
     /// Gives an upload, or the job if it needs no witness.
@@ -29,7 +32,10 @@ impl Intake {
         tenant: &str,
         new: NewUpload,
     ) -> Result<Submission, ApiError> {
-        let key = leader.circuit(tenant, new.circuit).await?;
+        if new.public.len() <= MOST_HELD_INPUTS {
+            leader.await_room(tenant, new.batch).await?;
+        }
+        let key = leader.circuit_to_use(tenant, new.circuit).await?;
         if let Some(unstated) = Unstated::if_unreduced(&new, &key) {
             return self.fail_unstated(&leader, tenant, key, unstated).await.map(Submission::Job);
         }

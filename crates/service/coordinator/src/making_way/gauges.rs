@@ -46,7 +46,7 @@ impl Node {
             return Some(Duration::ZERO);
         }
         let (began, blobs) = (Instant::now(), self.blobs().without_laggards());
-        let etcd = async { self.metadata.leader().await.map(|_| began.elapsed()) };
+        let etcd = async { self.metadata.ping().await.map(|()| began.elapsed()) };
         let bucket = async {
             // A registration's keys fill a narrow link, and would fill the next leader's from the start.
             if self.leader().is_ok_and(|it| it.is_registering()) {

@@ -34,6 +34,12 @@ pub trait Metadata: Send + Sync {
     /// Where to look for the leader. Only a hint: it may have died since.
     async fn leader(&self) -> Result<Option<String>, Error>;
 
+    /// Returns once a quorum of the store's members has answered. Which of them leads has no part in
+    /// that time, since the leadership is [steered](Self::steer) to the coordinator that needs it.
+    async fn ping(&self) -> Result<(), Error> {
+        self.leader().await.map(drop)
+    }
+
     /// All records as of one moment, for a check that must take no term and change nothing. `None`
     /// if a leader changes them faster than they can be read so.
     async fn peek(&self) -> Result<Option<Vec<(String, Vec<u8>)>>, Error> {

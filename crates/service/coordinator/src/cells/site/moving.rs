@@ -90,6 +90,10 @@ impl Metadata for Moving {
         self.now().leader().await
     }
 
+    async fn ping(&self) -> Result<(), Error> {
+        self.now().ping().await
+    }
+
     async fn peek(&self) -> Result<Option<Vec<(String, Vec<u8>)>>, Error> {
         self.now().peek().await
     }

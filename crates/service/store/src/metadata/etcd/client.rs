@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use futures::{FutureExt, TryFutureExt, future::try_join_all};
+use futures::future::{join_all, ready};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use prost::Message;
 use tokio::time::{Instant, timeout};
 use tonic::codegen::http::uri::PathAndQuery;
@@ -60,6 +62,14 @@ impl Client {
         self.0.any(PATIENCE, |channel| call(channel, TXN, txn.clone())).await
     }
 
+    /// Returns once most members have answered, each by itself.
+    pub(super) async fn ping(&self) -> Result<(), Error> {
+        let probes = FuturesUnordered::from_iter(self.1.iter().cloned().map(probe));
+        let mut answers = probes.filter(|&is_well| ready(is_well)).skip(self.0.majority() - 1);
+        let too_few = || Error::Unavailable("most members of etcd do not answer".into());
+        answers.next().await.map(drop).ok_or_else(too_few)
+    }
+
     pub(super) async fn compact(&self, revision: i64) -> Result<(), Error> {
         let request = Compaction { revision, physical: false };
         self.0.any(PATIENCE, |channel| call(channel, COMPACT, request.clone())).await
@@ -79,24 +89,27 @@ impl Client {
         self.0.any(PATIENCE, ask).await
     }
 
-    /// The index of the member that leads etcd and the id of a clearly quicker one, if all are well.
+    /// The index of the member that leads etcd and the id of a clearly quicker one. Silent
+    /// members are passed over, since with a region lost each needless round trip is a long one.
     pub(super) async fn quicker_leader(&self, leads: bool) -> Option<(usize, u64)> {
-        is_uneven(&self.0.probe_times()).then_some(())?;
+        let probed = self.0.probe_times();
+        is_uneven(&probed).then_some(())?;
         // The probes' mean would take seconds to show a link that has just become slow.
         let began = Instant::now();
         let ask = |channel: &Channel| {
             let status = call::<_, MemberStatus>(channel.clone(), STATUS, ());
-            status.map_ok(|status| (status, began.elapsed()))
+            timeout(LONGEST_STEERING, status).map(|it| Some((it.ok()?.ok()?, began.elapsed())))
         };
-        let all =
-            timeout(LONGEST_STEERING, try_join_all(self.1.iter().map(ask))).await.ok()?.ok()?;
-        let (all, times): (Vec<_>, Vec<_>) = all.into_iter().unzip();
-        let leader = all.iter().position(|it| it.header.member == it.leader)?;
-        let (heir, _) = all.iter().zip(&times).min_by_key(|(_, time)| **time)?;
-        let is_abreast = heir.leader == all[leader].leader
-            && heir.raft_index + MOST_BEHIND >= all[leader].raft_index;
-        (is_abreast && is_too_slow(times[leader], &times, leads))
-            .then_some((leader, heir.header.member))
+        let all = join_all(self.1.iter().map(ask)).await;
+        let times =
+            Vec::from_iter(all.iter().map(|it| it.as_ref().map_or(LONGEST_STEERING, |it| it.1)));
+        let answers = || (0..all.len()).filter_map(|at| Some((at, &all[at].as_ref()?.0)));
+        is_uneven(&Vec::from_iter(answers().map(|(at, _)| probed[at]))).then_some(())?;
+        let (at, leader) = answers().find(|(_, it)| it.header.member == it.leader)?;
+        let (_, heir) = answers().min_by_key(|&(at, _)| times[at])?;
+        let is_abreast =
+            heir.leader == leader.leader && heir.raft_index + MOST_BEHIND >= leader.raft_index;
+        (is_abreast && is_too_slow(times[at], &times, leads)).then_some((at, heir.header.member))
     }
 
     pub(super) async fn move_leader(&self, (from, to): (usize, u64)) -> Result<(), Error> {

@@ -178,6 +178,10 @@ impl Metadata for Etcd {
         }
     }
 
+    async fn ping(&self) -> Result<(), Error> {
+        self.client.ping().await
+    }
+
     async fn peek(&self) -> Result<Option<Vec<(String, Vec<u8>)>>, Error> {
         let read = |op| self.client.txn(Txn { then: vec![op], ..Txn::default() });
         match term::scan(&self.keys.records, "", Revision::First, read).await {

@@ -37,5 +37,6 @@ fn leadership_leaves_a_slow_member_and_follows_no_coordinator_that_is_cut_off() 
     assert_eq!(moves([1, 30, 60], false), [false; 3], "a standby there");
     assert_eq!(moves([1, 280, 295], true), [false; 3], "its own region's links are slow");
     assert_eq!(moves([1, 60, 280], false), [false, false, true], "and seen from elsewhere");
+    assert_eq!(moves([1, 60, 2000], true), [false, true, true], "one region is lost");
     assert_eq!(moves([40, 45, 60], true), [false; 3], "all are slow");
 }
