@@ -164,6 +164,7 @@ Several cite `scripts/figures`, which was last in adb0a20.
 | [uploads-overlap](uploads-overlap.md) | When may a tenant's uploads go together? |
 | [statement-filter](statement-filter.md) | How does a leader know that a statement is new, without asking the bucket? |
 | [archive-without-pages](archive-without-pages.md) | What asks the bucket for how much, and why is each archived record still a blob? |
+| [lighter-stores](lighter-stores.md) | What does a job cost Garage and etcd, and what could be taken off with no new format? |
 | [late-leader](late-leader.md) | Why did lateness cost the leader more, and how many jobs does a full leader let in? |
 | [queues-at-workers](queues-at-workers.md) | Why do requests queue while workers idle? |
 | [earlier-hedges](earlier-hedges.md) | How long does a late request wait for its hedge, on a fleet with idle workers? |

@@ -160,6 +160,7 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [Behind one address, our Garage could deny a stored blob](garage-behind-one-address.md)
 - [Garage nodes with empty disks could deny a stored blob](garage-counts-an-empty-disk.md)
 - [Garage could delete a block that was put again](garage-deletes-a-block-put-again.md)
+- [Garage deleted no block while a node was away](garage-keeps-blocks-while-a-node-is-away.md)
 - [A start before the founding made Garage's nodes delete the whole bucket](garage-early-start-wipes-the-bucket.md)
 - [A Garage node that was killed can lack blocks for good](garage-forgets-to-fetch.md)
 - [A mix of Garage's builds could delete a block that was just put](garage-mixed-builds.md)
