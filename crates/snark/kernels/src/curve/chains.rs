@@ -18,7 +18,7 @@ use crate::field::{MAX_LANES, Packed, invert_lanes};
 use crate::{Pass, prefetch::prefetch};
 
 /// Chains that share their inversions. Their data must stay in the second-level cache.
-pub(super) fn batch_log() -> usize { crate::knob(0, 11) }
+pub(super) const BATCH: usize = 2048;
 
 /// How many chains ahead points are fetched.
 const AHEAD: usize = 32;
@@ -61,9 +61,9 @@ impl Pass<Fq> for AddChains<'_> {
     #[inline(always)]
     fn run<P: Packed<Fq>>(self) {
         let Self { points, mut handles, chains, widths, mut sums } = self;
-        let groups = vec![Group::<P>::new(); chains.len().min(1 << batch_log()).div_ceil(P::LANES)];
+        let groups = vec![Group::<P>::new(); chains.len().min(BATCH).div_ceil(P::LANES)];
         let mut batch = Batch { points, groups, drawn: 0, inverse: P::one(), backwards: false };
-        for (chains, widths) in chains.chunks(1 << batch_log()).zip(widths) {
+        for (chains, widths) in chains.chunks(BATCH).zip(widths) {
             // The empty step at the end completes the last additions.
             for (step, width) in widths.iter().chain([&0]).enumerate() {
                 let row = &handles[..width.next_multiple_of(P::LANES)];

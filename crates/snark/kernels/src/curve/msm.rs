@@ -60,7 +60,7 @@ fn sum_piece(kernel: Kernel, points: &[Point], scalars: &[Fr]) -> G1Projective {
 /// Each term is split into [halves](super::halves), where that is faster.
 fn sum_long(kernel: Kernel, points: &[Point], scalars: &[Fr], blocks: &[Block]) -> G1Projective {
     let terms: usize = blocks.iter().map(|block| block.terms.len()).sum();
-    if terms > crate::knob(2, MOST_TERMS_SPLIT) || blocks.iter().all(|block| block.terms.bits < FEWEST_BITS_SPLIT) {
+    if terms > MOST_TERMS_SPLIT || blocks.iter().all(|block| block.terms.bits < FEWEST_BITS_SPLIT) {
         return sum_class(kernel, points, blocks);
     }
     let (mut pairs, mut firsts) = (Vec::with_capacity(terms), Vec::new());
@@ -108,16 +108,16 @@ impl Layout {
     /// The plan that should finish first, by a count of additions.
     fn cheapest(terms: usize, bits: usize, threads: usize) -> Self {
         let threads = threads.min(terms.div_ceil(TERMS_A_THREAD));
-        let plans = (1..=crate::knob(1, WIDEST)).flat_map(|width| {
+        let plans = (1..=WIDEST).flat_map(|width| {
             let windows = bits.div_ceil(width);
             // On average: `bits % windows` of the windows are one bit wider than the others.
             let buckets = ((windows + bits % windows) << (bits / windows - 1)) / windows;
             (1..=threads.min(terms.div_ceil(BLOCK))).map(move |shares| {
                 let windows_a_thread = (windows * shares).div_ceil(threads).min(windows);
-                let tasks_a_thread = (windows_a_thread * buckets).div_ceil(crate::knob(3, BUCKETS_A_TASK));
+                let tasks_a_thread = (windows_a_thread * buckets).div_ceil(BUCKETS_A_TASK);
                 let windows_a_task = windows_a_thread.div_ceil(tasks_a_thread);
                 // Summing the buckets takes two additions for each.
-                let time = windows_a_thread * (terms / shares + crate::knob(4, 20) * buckets / 10);
+                let time = windows_a_thread * (terms / shares + 2 * buckets);
                 (time, Self { windows, windows_a_task, shares })
             })
         });

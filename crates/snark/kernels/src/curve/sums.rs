@@ -5,7 +5,7 @@
 //! batches, however the keys are distributed.
 
 use super::{
-    chains::{AddChains, batch_log, Handle},
+    chains::{AddChains, BATCH, Handle},
     point::Point,
 };
 use crate::{Kernel, MAX_LANES};
@@ -135,9 +135,9 @@ impl Order {
         chains.truncate(longer[0]);
         let widths = |first: usize| {
             let going = longer.iter().take_while(|&&going| going > first);
-            going.map(|going| (1usize << batch_log()).min(going - first)).collect()
+            going.map(|going| BATCH.min(going - first)).collect()
         };
-        Self { widths: (0..chains.len()).step_by(1 << batch_log()).map(widths).collect(), chains, places }
+        Self { widths: (0..chains.len()).step_by(BATCH).map(widths).collect(), chains, places }
     }
 
     /// The points of seated terms, in the order in which [`AddChains`] takes them.
@@ -148,14 +148,13 @@ impl Order {
                 (*start, end) = (end, end + width.next_multiple_of(MAX_LANES));
             }
         }
-        let log = batch_log();
         let mut handles = vec![Handle::NONE; end];
         for burst in bursts {
             let mut targets = [end; BURST];
             for (target, term) in targets.iter_mut().zip(burst) {
                 let (chain, step) = (term.key as usize / STEPS, term.key as usize % STEPS);
                 if let Some(&place) = self.places.get(chain) {
-                    *target = starts[place as usize >> log][step] + (place as usize & ((1 << log) - 1));
+                    *target = starts[place as usize / BATCH][step] + place as usize % BATCH;
                 }
             }
             for (target, term) in targets.into_iter().zip(burst) {

@@ -107,18 +107,12 @@ impl<F: Field> Raw for Avx2<F> {
 
     #[inline(always)]
     fn scale(&mut self, factor: &Self) {
-        if F::P[0] == <ark_bn254::Fq as super::Montgomery>::P[0] && let Some(f) = unsafe { XM } {
-            return unsafe { f(&mut self.0, &factor.0) };
-        }
         detected!(product::scale::<F>, &mut self.0, &factor.0)
     }
 
     #[inline(always)]
     fn square_minus(&self, a: Self, b: Self) -> Self {
-        let square = match unsafe { XS } {
-            Some(f) => { let mut x = self.0; unsafe { f(&mut x, &self.0) }; x }
-            None => detected!(product::square::<F>, &self.0),
-        };
+        let square = detected!(product::square::<F>, &self.0);
         Self(detected!(limbs::sub_both::<F>, square, a.0, b.0), PhantomData)
     }
 
@@ -158,14 +152,4 @@ impl<F: Field> Packed<F> for Avx2<F> {
     fn select(mask: u32, set: Self, clear: Self) -> Self {
         Self(detected!(limbs::select, mask, set.0, clear.0), PhantomData)
     }
-}
-
-std::arch::global_asm!(include_str!("x.s"), options(raw));
-type X = Option<unsafe extern "C" fn(*mut Limbs, *const Limbs)>;
-static mut XM: X = None;
-static mut XS: X = None;
-unsafe extern "C" { static xtable: [[X; 2]; 64]; }
-/// Trial.
-pub fn choose(v: usize, square: bool) {
-    unsafe { if v == 99 { XM = None; XS = None } else { XM = xtable[v][0]; XS = xtable[v][usize::from(square)]; } }
 }
