@@ -62,6 +62,7 @@ Several cite `scripts/figures`, which was last in adb0a20.
 | [shared-reductions](shared-reductions.md) | What is left to gain on circuits that quintic rows do not help? |
 | [fast-chunks](fast-chunks.md) | How did a gate go from 38 to under 4 µs? |
 | [workers-cpu](workers-cpu.md) | What is left to gain on a stacked chunk without IFMA, and what do ten barriers cost? |
+| [scheduled-products](scheduled-products.md) | What binds the AVX2 product on Zen 3, and what else was tried to make an MSM cheaper there? |
 | [lean-workers](lean-workers.md) | What does a worker spend beyond the chunk function? |
 | [witnesses-abreast](witnesses-abreast.md) | How are a batch's witnesses sliced together? |
 | [interleaved-witnesses](interleaved-witnesses.md) | How do a tape's values reach the slicer, and what does each interface take? |

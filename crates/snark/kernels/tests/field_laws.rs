@@ -114,10 +114,14 @@ fn operators_agree_on_edges_however_reduced<F: Field, P: Packed<F>>(rng: &mut Ch
             assert_eq!(most_products(x, y, true), expect(|a, b, _| -most_times(a * b)));
             assert_eq!(checked_lanes(y.square()), expect(|_, b, _| b * b));
             assert_eq!(checked_lanes(-y), expect(|_, b, _| -b));
-            assert_eq!(checked_lanes(x.plus_or_minus(0, y)), expect(|a, b, _| a - b));
-            assert_eq!(checked_lanes(x.plus_or_minus(!0, y)), expect(|a, b, _| a + b));
-            assert_eq!(checked_lanes(z.square_minus(x, y)), expect(|a, b, c| c * c - a - b));
-            assert_eq!(checked_lanes(x.advance(x, z, y)), expect(|a, b, c| a + a * (b - c)));
+            assert_eq!(checked_lanes(x.minus(y.loose())), expect(|a, b, _| a - b));
+            assert_eq!(checked_lanes(x.plus_or_minus(0, y.loose())), expect(|a, b, _| a - b));
+            assert_eq!(checked_lanes(x.plus_or_minus(!0, y.loose())), expect(|a, b, _| a + b));
+            assert_eq!(
+                checked_lanes(z.square_minus(&x, &y.loose())),
+                expect(|a, b, c| c * c - a - b)
+            );
+            assert_eq!(checked_lanes(x.advance(&x, z, y)), expect(|a, b, c| a + a * (b - c)));
         }
     }
 }
@@ -156,10 +160,36 @@ fn products_of_the_fullest_signed_limbs_agree<F: Field, P: Packed<F>>(rng: &mut 
             |f: fn(F, F) -> F| x.1.iter().zip(&y.1).map(|(&a, &b)| f(a, b)).collect::<Vec<_>>();
         assert_eq!(checked_lanes(x.0 * y.0), expect(|a, b| a * b));
         assert_eq!(checked_lanes(scaled(x.0, y.0)), expect(|a, b| a * b));
-        assert_eq!(checked_lanes(x.0.square_minus(x.0, y.0)), expect(|a, b| a * a - a - b));
+        assert_eq!(
+            checked_lanes(x.0.square_minus(&x.0, &y.0.loose())),
+            expect(|a, b| a * a - a - b)
+        );
         assert_eq!(most_products(x.0, y.0, false), expect(|a, b| most_times(a * b)));
         assert_eq!(most_products(x.0, y.0, true), expect(|a, b| -most_times(a * b)));
         assert_eq!(checked_lanes(x.0 + y.0), expect(|a, b| a + b));
+    }
+}
+
+// A loose element's limbs are not carried, so runs of ones make them as large as they can be.
+law!(the_fullest_loose_limbs_are_added_exactly);
+fn the_fullest_loose_limbs_are_added_exactly<F: Field, P: Packed<F>>(rng: &mut ChaCha8Rng) {
+    let element = |words: &[u64; 4]| {
+        F::from_le_bytes_mod_order(&BigInt(*words).to_bytes_le()) * F::from_words([1, 0, 0, 0])
+    };
+    for _ in 0..20_000 / P::LANES {
+        let tight: Vec<_> = (0..P::LANES).map(|_| with_full_limbs::<F>(rng)).collect();
+        let runs = |_| {
+            let [a, b, c] = [(); 3].map(|()| *[0, !0, !1, !0 << 8].choose(rng).unwrap());
+            [a, b, c, rng.random_range(0..2 * F::P[3] - 0xffff) & !0xffff | c >> 48]
+        };
+        let loose: Vec<_> = (0..P::LANES).map(runs).collect();
+        let (x, y) = (P::read(|lane| &tight[lane]), P::read_loose(|lane| &loose[lane]));
+        let expect = |f: fn(F, F) -> F| {
+            tight.iter().zip(&loose).map(|(a, b)| f(element(a), element(b))).collect::<Vec<_>>()
+        };
+        assert_eq!(checked_lanes(x.minus(y).square()), expect(|a, b| (a - b).square()));
+        assert_eq!(checked_lanes(x.plus_or_minus(!0, y) * x), expect(|a, b| (a + b) * a));
+        assert_eq!(checked_lanes(x.square_minus(&x, &y)), expect(|a, b| a * a - a - b));
     }
 }
 

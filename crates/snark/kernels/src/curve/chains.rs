@@ -11,6 +11,8 @@
 //! Equal or opposite points have `x₁ = x₂`, which zeroes the product of all denominators. So they
 //! cost no test of their own: when that product is zero, the step starts again by the complete law.
 
+use std::{hint::cold_path, mem::replace};
+
 use ark_bn254::Fq;
 
 use super::point::Point;
@@ -85,7 +87,7 @@ impl Pass<Fq> for AddChains<'_> {
 /// Running sums whose latest additions are half done. One sweep completes those and begins the next
 /// ones, so a group comes into the first-level cache once a step. Montgomery's trick hands out
 /// inverses last first, so sweeps alternate in direction.
-struct Batch<'a, P> {
+struct Batch<'a, P: Packed<Fq>> {
     points: &'a [Point],
     groups: Vec<Group<P>>,
     /// So many groups have lines.
@@ -165,6 +167,31 @@ enum Law {
     ChordOrTangent,
 }
 
+/// The points of a handle in each lane, before they are read. The masks are as in [`Points`].
+struct Found<'a> {
+    points: [&'a Point; MAX_LANES],
+    negated: u32,
+    empty: u32,
+}
+
+impl<'a> Found<'a> {
+    #[inline(always)]
+    fn at(points: &'a [Point], handles: &[Handle]) -> Self {
+        let (mut own, mut negated, mut empty) = ([&Point::IDENTITY; MAX_LANES], 0, 0);
+        for (lane, handle) in handles.iter().enumerate().rev() {
+            negated = 2 * negated + (handle.0 & 1);
+            own[lane] = points.get(handle.place()).unwrap_or(&Point::IDENTITY);
+        }
+        if own[..handles.len()].iter().any(|point| point.y[0] == 0) {
+            cold_path();
+            for (lane, point) in own[..handles.len()].iter().enumerate() {
+                empty |= u32::from(point.is_identity()) << lane;
+            }
+        }
+        Self { points: own, negated, empty }
+    }
+}
+
 /// A point in each lane. Each mask has a bit for each lane.
 #[derive(Clone, Copy)]
 struct Points<P> {
@@ -179,15 +206,7 @@ struct Points<P> {
 impl<P: Packed<Fq>> Points<P> {
     #[inline(always)]
     fn read(points: &[Point], handles: &[Handle]) -> Self {
-        let (mut own, mut negated, mut empty) = ([&Point::IDENTITY; MAX_LANES], 0, 0);
-        let handles = &handles[..P::LANES];
-        for (lane, handle) in handles.iter().enumerate().rev() {
-            negated = 2 * negated + (handle.0 & 1);
-            match points.get(handle.place()) {
-                Some(point) if !point.is_identity() => own[lane] = point,
-                _ => empty |= 1 << lane,
-            }
-        }
+        let Found { points: own, negated, empty } = Found::at(points, &handles[..P::LANES]);
         Self { x: P::read(|lane| &own[lane].x), y: P::read(|lane| &own[lane].y), negated, empty }
     }
 
@@ -205,7 +224,8 @@ impl<P: Packed<Fq>> Points<P> {
                 find(sums, place).x = x;
             }
         });
-        P::zero().plus_or_minus(!self.negated, self.y).write(|lane, y| match places.get(lane) {
+        let y = P::zero().plus_or_minus(!self.negated, self.y.loose());
+        y.write(|lane, y| match places.get(lane) {
             Some(&place) if self.empty >> lane & 1 == 0 => find(sums, place).y = y,
             Some(&place) => *find(sums, place) = Point::IDENTITY,
             None => {}
@@ -215,9 +235,9 @@ impl<P: Packed<Fq>> Points<P> {
 
 /// The running sums of `LANES` chains, and the lines to their next points as they wait for the inversion.
 #[derive(Clone, Copy)]
-struct Group<P> {
+struct Group<P: Packed<Fq>> {
     sum: Points<P>,
-    x2: P,
+    x2: P::Loose,
     /// Times all earlier runs.
     rise: P,
     run: P,
@@ -232,17 +252,18 @@ impl<P: Packed<Fq>> Group<P> {
     fn new() -> Self {
         let [x, y, x2, rise, run] = [P::zero(); 5];
         let sum = Points { x, y, negated: 0, empty: 0 };
-        Self { sum, x2, rise, run, idle: 0, left_empty: 0 }
+        Self { sum, x2: x2.loose(), rise, run, idle: 0, left_empty: 0 }
     }
 
     /// Multiplies `product` by the run. It may be repeated with another law.
     #[inline(always)]
     fn draw_line(&mut self, points: &[Point], handles: &[Handle], law: Law, product: &mut P) {
-        let (sum, next) = (&mut self.sum, Points::<P>::read(points, handles));
+        let (sum, next) = (&mut self.sum, Found::at(points, &handles[..P::LANES]));
         (self.idle, self.left_empty) = (sum.empty | next.empty, sum.empty & next.empty);
-        self.x2 = next.x;
-        self.run = sum.x - next.x;
-        self.rise = sum.y.plus_or_minus(sum.negated ^ next.negated, next.y);
+        self.x2 = P::read_loose(|lane| &next.points[lane].x);
+        self.run = sum.x.minus(self.x2);
+        let y2 = P::read_loose(|lane| &next.points[lane].y);
+        self.rise = sum.y.plus_or_minus(sum.negated ^ next.negated, y2);
         if self.idle != 0 || law == Law::ChordOrTangent {
             // Inline, the rare cases make the usual one copy every operand.
             P::out_of_line(
@@ -273,7 +294,7 @@ impl<P: Packed<Fq>> Group<P> {
             // With `λ = 0` and `x₂ = −2x₁`, the formulas return `x₁` and `y₁`.
             self.rise = P::select(self.idle, P::zero(), self.rise);
             self.run = P::select(self.idle, P::one(), self.run);
-            self.x2 = P::select(self.idle, -sum.x.double(), self.x2);
+            self.x2 = P::select(self.idle, -sum.x.double(), next.x).loose();
         }
     }
 
@@ -286,10 +307,10 @@ impl<P: Packed<Fq>> Group<P> {
         before_product(1);
         inverse.scale(&self.run);
         before_product(2);
-        let x3 = slope.square_minus(sum.x, self.x2);
+        let x3 = slope.square_minus(&sum.x, &self.x2);
+        let x1 = replace(&mut sum.x, x3);
         before_product(3);
-        sum.y = sum.y.advance(*slope, sum.x, x3);
-        sum.x = x3;
+        sum.y = sum.y.advance(slope, x1, x3);
         (sum.negated, sum.empty) = (sum.negated ^ !self.idle, self.left_empty);
     }
 }

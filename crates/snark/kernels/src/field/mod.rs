@@ -82,8 +82,17 @@ impl<C: MontConfig<4>> Montgomery for Fp256<MontBackend<C, 4>> {
 
 /// What only this crate needs of a kernel. Other crates cannot name it, which seals [`Packed`].
 pub trait Raw: Copy + Add<Output = Self> + Sub<Output = Self> + Mul<Output = Self> {
+    /// Elements that can only be added or subtracted, and may be cheaper to read.
+    type Loose: Copy;
+
     /// Lane `i` is `words(i)`, which must be below `2p`.
     fn read<'a>(words: impl Fn(usize) -> &'a Words) -> Self;
+
+    /// As [`read`](Self::read).
+    fn read_loose<'a>(words: impl Fn(usize) -> &'a Words) -> Self::Loose;
+
+    /// The same elements.
+    fn loose(self) -> Self::Loose;
 
     /// Lane `i` is the element `value(i)`, which must be below `2^32` in size.
     fn from_short_integers(value: impl Fn(usize) -> i64) -> Self;
@@ -94,17 +103,20 @@ pub trait Raw: Copy + Add<Output = Self> + Sub<Output = Self> + Mul<Output = Sel
     /// The same residues, which `write` hands over below `p`.
     fn canonical(self) -> Self;
 
+    /// `self − other`.
+    fn minus(self, other: Self::Loose) -> Self;
+
     /// `self + other` in the lanes of `mask`, and `self − other` in the rest.
-    fn plus_or_minus(self, mask: u32, other: Self) -> Self;
+    fn plus_or_minus(self, mask: u32, other: Self::Loose) -> Self;
 
     /// `*self *= *factor` for operands that are in memory, without copying either.
     fn scale(&mut self, factor: &Self);
 
     /// `self² − a − b`.
-    fn square_minus(&self, a: Self, b: Self) -> Self;
+    fn square_minus(&self, a: &Self, b: &Self::Loose) -> Self;
 
     /// `self + slope · (to − from)`.
-    fn advance(self, slope: Self, from: Self, to: Self) -> Self;
+    fn advance(&self, slope: &Self, from: Self, to: Self) -> Self;
 
     /// Calls `body`, which should be `#[inline(always)]`, as a function of its own that may still
     /// use the kernel's instructions.
@@ -234,7 +246,7 @@ pub trait Packed<F: Field = ark_bn254::Fr>:
     /// `low + r · (high − low)`: one variable of a multilinear table bound to `r`.
     #[inline(always)]
     fn fold(low: Self, high: Self, r: Self) -> Self {
-        low.advance(r, low, high)
+        low.advance(&r, low, high)
     }
 
     /// The sum of the lanes. Slow: call it after a loop, not inside.
@@ -285,3 +297,26 @@ macro_rules! derive_operators {
     };
 }
 pub(crate) use derive_operators;
+
+/// The items of [`Raw`] about loose elements, for a kernel in which they would save nothing.
+macro_rules! nothing_is_loose {
+    () => {
+        type Loose = Self;
+
+        #[inline(always)]
+        fn read_loose<'a>(words: impl Fn(usize) -> &'a Words) -> Self {
+            Self::read(words)
+        }
+
+        #[inline(always)]
+        fn loose(self) -> Self {
+            self
+        }
+
+        #[inline(always)]
+        fn minus(self, other: Self) -> Self {
+            self - other
+        }
+    };
+}
+pub(crate) use nothing_is_loose;

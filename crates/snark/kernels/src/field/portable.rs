@@ -9,7 +9,7 @@ use std::{
     ops::{Add, Mul, Sub},
 };
 
-use super::{Field, Packed, Raw, Words, derive_operators};
+use super::{Field, Packed, Raw, Words, derive_operators, nothing_is_loose};
 
 #[derive(Clone, Copy)]
 pub(crate) struct Portable<F>(Words, PhantomData<F>);
@@ -115,6 +115,8 @@ impl<F: Field> Mul for Portable<F> {
 derive_operators!(Portable);
 
 impl<F: Field> Raw for Portable<F> {
+    nothing_is_loose!();
+
     #[inline(always)]
     fn read<'a>(words: impl Fn(usize) -> &'a Words) -> Self {
         Self::new(*words(0))
@@ -149,13 +151,13 @@ impl<F: Field> Raw for Portable<F> {
     }
 
     #[inline(always)]
-    fn square_minus(&self, a: Self, b: Self) -> Self {
-        self.square() - a - b
+    fn square_minus(&self, a: &Self, b: &Self) -> Self {
+        self.square() - *a - *b
     }
 
     #[inline(always)]
-    fn advance(self, slope: Self, from: Self, to: Self) -> Self {
-        self + slope * (to - from)
+    fn advance(&self, slope: &Self, from: Self, to: Self) -> Self {
+        *self + *slope * (to - from)
     }
 
     #[inline(never)]

@@ -1,6 +1,7 @@
 //! Constants of a field in five signed limbs of radix `2^51`, the lower four at most `u = 2^50`.
 #![deny(unsafe_code)]
 
+use super::doubles::each;
 use crate::field::Words;
 
 type Digits = [i64; 5];
@@ -42,17 +43,27 @@ const fn halve(mut x: Digits, p: Digits) -> Digits {
 }
 
 /// `2^(−exponent) mod p`, between `−p` and 0.
-pub const fn inverse_power(p: Words, exponent: usize) -> [f64; 5] {
+const fn inverse_power(p: Words, exponent: usize) -> Digits {
     let (mut x, mut done) = ([1, 0, 0, 0, 0], 0);
     while done < exponent {
         (x, done) = (halve(x, digits(p)), done + 1);
     }
-    limbs(x)
+    x
+}
+
+/// The same or that plus `p`, whichever has the smaller largest limb.
+pub const fn flattest_inverse_power(p: Words, exponent: usize) -> [f64; 5] {
+    const fn largest([a, b, c, d, top]: [f64; 5]) -> f64 {
+        a.abs().max(b.abs()).max(c.abs()).max(d.abs()).max(top.abs())
+    }
+    let (x, p) = (inverse_power(p, exponent), digits(p));
+    let (below, above) = (limbs(x), limbs(each!(limb i => x[i] + p[i])));
+    if largest(below) <= largest(above) { below } else { above }
 }
 
 /// `(1 − p)/2`.
 pub const fn half_of_one_minus(p: Words) -> [f64; 5] {
-    inverse_power(p, 1)
+    limbs(inverse_power(p, 1))
 }
 
 pub const fn modulus(p: Words) -> [f64; 5] {

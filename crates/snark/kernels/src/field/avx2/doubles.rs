@@ -3,9 +3,7 @@
 //! Nothing here is approximate unless it says so: each caller shows that its results are integers of
 //! at most `2^53 = 8u` in size. Rounding is to nearest, which Rust assumes everywhere.
 
-use std::arch::{asm, x86_64::*};
-use std::hint::black_box;
-use std::mem::{MaybeUninit, transmute};
+use std::{arch::x86_64::*, mem::transmute};
 
 /// Lanes 0 to 3, and lanes 4 to 7. Two halves give the multiplier independent work.
 pub type Doubles = [__m256d; 2];
@@ -27,51 +25,12 @@ macro_rules! each {
 }
 pub(super) use each;
 
-/// Reads memory here, and again for each use. Left alone, the compiler keeps what it has read in one
-/// of its sixteen registers, and then spills it.
-#[inline(always)]
-fn fetch(vector: &__m256d) -> __m256d {
-    // SAFETY: a reference is valid for reading.
-    unsafe { std::ptr::read_volatile(vector) }
-}
-
-/// Doubles that stay in memory until an instruction needs them.
-pub trait Stored {
-    /// What gives them, each time that they are used.
-    fn source(&self) -> impl Fn() -> Doubles;
-}
-
-impl Stored for Doubles {
-    #[inline(always)]
-    fn source(&self) -> impl Fn() -> Doubles {
-        || each!(half h => fetch(&self[h]))
-    }
-}
-
 /// One value in every lane.
-pub struct Constant(__m256d);
+pub type Constant = __m256d;
 
-impl Constant {
-    pub const fn new(value: f64) -> Self {
-        // SAFETY: both types are four doubles.
-        Self(unsafe { transmute::<[f64; 4], __m256d>([value; 4]) })
-    }
-}
-
-/// It is read once for both halves and all uses, since a core reads only two vectors a cycle.
-impl Stored for Constant {
-    #[inline(always)]
-    fn source(&self) -> impl Fn() -> Doubles {
-        let vector = fetch(&self.0);
-        move || [vector; 2]
-    }
-}
-
-/// Makes the calling function align its stack frame for vectors. The compiler does not do that for
-/// spills alone, and then half of them may straddle two cache lines, and one of them two pages.
-#[inline(always)]
-pub fn align_spills() {
-    black_box(&mut MaybeUninit::<__m256d>::uninit());
+pub const fn constant(value: f64) -> Constant {
+    // SAFETY: both types are four doubles.
+    unsafe { transmute::<[f64; 4], __m256d>([value; 4]) }
 }
 
 with_features! {
@@ -88,19 +47,6 @@ with_features! {
         })
     }
 
-    /// `x`, computed here and no later. Left alone, the compiler finishes one half before it starts
-    /// the other, spills what it has begun early, and a product takes two fifths longer.
-    pub fn pin([mut low, mut high]: Doubles) -> Doubles {
-        // SAFETY: there is no instruction in it.
-        unsafe {
-            asm!(
-                "/* {0} {1} */", inout(ymm_reg) low, inout(ymm_reg) high,
-                options(nomem, nostack, preserves_flags),
-            );
-        }
-        [low, high]
-    }
-
     pub fn add(a: Doubles, b: Doubles) -> Doubles {
         each!(half h => _mm256_add_pd(a[h], b[h]))
     }
@@ -114,28 +60,23 @@ with_features! {
         each!(half h => _mm256_fmadd_pd(a[h], b[h], c[h]))
     }
 
-    /// `a·b − c`, rounded once.
-    pub fn fused_minus(a: Doubles, b: Doubles, c: Doubles) -> Doubles {
-        each!(half h => _mm256_fmsub_pd(a[h], b[h], c[h]))
-    }
-
     /// The integer nearest to `x·scale`, which must be below `2^51` in size.
     pub fn nearest(x: Doubles, scale: f64) -> Doubles {
         let shift = splat(3.0 * RADIX);
         sub(fused(x, splat(scale), shift), shift)
     }
 
-    /// The digit and the carry of `x = digit + carry·RADIX`, with `|digit| ≤ u`.
-    pub fn split(x: Doubles) -> (Doubles, Doubles) {
-        let carry = nearest(x, 1.0 / RADIX);
-        (pin(fused(carry, splat(-RADIX), x)), carry)
+    /// The multiple of the radix that is nearest to `x`. Doubles near `3·RADIX²` are such multiples.
+    pub fn excess(x: Doubles) -> Doubles {
+        let shift = splat(3.0 * RADIX * RADIX);
+        sub(add(x, shift), shift)
     }
 
-    /// The same with `0 ≤ digit < RADIX`.
+    /// The digit and the carry of `x = digit + carry·RADIX`, with `0 ≤ digit < RADIX`.
     pub fn split_unsigned(x: Doubles) -> (Doubles, Doubles) {
         let scale = _mm256_set1_pd(1.0 / RADIX);
         let carry = each!(half h => _mm256_floor_pd(_mm256_mul_pd(x[h], scale)));
-        (pin(fused(carry, splat(-RADIX), x)), carry)
+        (fused(carry, splat(-RADIX), x), carry)
     }
 
     /// The sign bit is set in the lanes of `mask`. The other bits mean nothing.

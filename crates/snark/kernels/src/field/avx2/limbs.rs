@@ -2,6 +2,7 @@
 //!
 //! An integer is *tight* if it is at most `1.01p` in size and its four lower limbs at most `u + 4`,
 //! where `u = 2^50`. Its top limb is then at most `0.77u`.
+//! A *loose* one has lower limbs of up to `3u`.
 //! Unless it says otherwise, a function takes and returns tight integers. Bounds leave out the 4.
 //!
 //! Five limbs make Montgomery's radix `2^255`, where memory's is `2^256`. So the integer here is
@@ -40,7 +41,7 @@ with_features! {
         _mm256_or_si256(_mm256_srli_epi64::<DOWN>(low), _mm256_slli_epi64::<UP>(high))
     }
 
-    /// Each row is the four words of one lane's `w < 2p`. The result is `w/2` or `(w − p)/2`.
+    /// Each row is the four words of one lane's `w < 2p`. The result is `w/2` or `(w − p)/2`, loose.
     pub fn from_rows<F: Field>(rows: [[__m256i; 4]; 2]) -> Limbs {
         let correction = const { half_of_one_minus(F::P) };
         let halves = each!(half h => {
@@ -52,16 +53,16 @@ with_features! {
                 join::<26, 38>(c, d),
                 _mm256_srli_epi64::<13>(d),
             ];
-            let parity = _mm256_add_epi64(a, a);
+            let is_odd = _mm256_castsi256_pd(_mm256_slli_epi64::<63>(a));
+            let odd = _mm256_blendv_pd(_mm256_setzero_pd(), _mm256_set1_pd(1.0), is_odd);
             each!(limb i => {
                 let limb = _mm256_and_si256(halved[i], _mm256_set1_epi64x((1 << 51) - 1));
                 let raised = _mm256_or_pd(_mm256_castsi256_pd(limb), _mm256_set1_pd(WHOLE));
-                let (if_even, if_odd) = (WHOLE, WHOLE - correction[i]);
-                let choices = _mm256_setr_pd(if_even, if_odd, if_even, if_odd);
-                _mm256_sub_pd(raised, _mm256_permutevar_pd(choices, parity))
+                let limb = _mm256_sub_pd(raised, _mm256_set1_pd(WHOLE));
+                _mm256_fmadd_pd(odd, _mm256_set1_pd(correction[i]), limb)
             })
         });
-        carry(each!(limb i => [halves[0][i], halves[1][i]]))
+        each!(limb i => [halves[0][i], halves[1][i]])
     }
 
     /// The words of `2x mod p`, below `p`. No limb passes `2u + 2u + u`, and a few carries.
@@ -83,10 +84,11 @@ with_features! {
     /// The same integer with its lower limbs at most `u + 4`, from limbs of at most `8u`.
     /// No carry waits for another.
     pub fn carry(x: Limbs) -> Limbs {
-        let [a, b, c, d] = each!(i in [0, 1, 2, 3] => doubles::split(x[i]));
-        let (digits, carries) = ([b.0, c.0, d.0, x[4]], [a.1, b.1, c.1, d.1]);
-        let [b, c, d, top] = each!(i in [0, 1, 2, 3] => doubles::add(digits[i], carries[i]));
-        [a.0, b, c, d, top]
+        let excess = each!(i in [0, 1, 2, 3] => doubles::excess(x[i]));
+        each!(limb i => {
+            let digit = if i < 4 { doubles::sub(x[i], excess[i]) } else { x[i] };
+            if i > 0 { fused(excess[i - 1], splat(1.0 / RADIX), digit) } else { digit }
+        })
     }
 
     /// `x + sign·count·p`, not carried.
@@ -96,9 +98,18 @@ with_features! {
     }
 
     /// Takes off the multiple of `p` that is nearest by the top limb, which leaves at most `0.501p`.
-    /// A sum of `n ≤ 3` tight integers loses at most `n·p`, so its limbs are then at most `2n·u`.
-    pub fn centre<F: Field>(x: Limbs) -> Limbs {
+    /// From at most `3.1p` it takes at most `3p`, which adds at most `2u` to a lower limb.
+    fn centre<F: Field>(x: Limbs) -> Limbs {
+        const {
+            let [a, b, c, d, _] = modulus(F::P);
+            assert!(3.0 * a.abs().max(b.abs()).max(c.abs()).max(d.abs()) <= RADIX);
+        }
         plus_multiple::<F>(x, doubles::nearest(x[4], const { 1.0 / modulus(F::P)[4] }), -1.0)
+    }
+
+    /// From at most `3.1p`, in limbs of at most `5u`. So one term of a sum of three may be loose.
+    pub fn tighten<F: Field>(x: Limbs) -> Limbs {
+        carry(centre::<F>(x))
     }
 
     /// A double with the sign of `x`, and zero only if `x` is, for limbs of at most `7u`.
@@ -112,20 +123,20 @@ with_features! {
     }
 
     pub fn add<F: Field>(a: Limbs, b: Limbs) -> Limbs {
-        carry(centre::<F>(each!(limb i => doubles::add(a[i], b[i]))))
+        tighten::<F>(each!(limb i => doubles::add(a[i], b[i])))
     }
 
     pub fn sub<F: Field>(a: Limbs, b: Limbs) -> Limbs {
-        carry(centre::<F>(each!(limb i => doubles::sub(a[i], b[i]))))
+        tighten::<F>(each!(limb i => doubles::sub(a[i], b[i])))
     }
 
     pub fn sub_both<F: Field>(a: Limbs, b: Limbs, c: Limbs) -> Limbs {
-        carry(centre::<F>(each!(limb i => doubles::sub(a[i], doubles::add(b[i], c[i])))))
+        tighten::<F>(each!(limb i => doubles::sub(a[i], doubles::add(b[i], c[i]))))
     }
 
     pub fn plus_or_minus<F: Field>(a: Limbs, mask: u32, b: Limbs) -> Limbs {
         let sign = doubles::blend(doubles::signs(mask), splat(1.0), splat(-1.0));
-        carry(centre::<F>(each!(limb i => fused(sign, b[i], a[i]))))
+        tighten::<F>(each!(limb i => fused(sign, b[i], a[i])))
     }
 
     pub fn select(mask: u32, set: Limbs, clear: Limbs) -> Limbs {

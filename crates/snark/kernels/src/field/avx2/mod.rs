@@ -1,12 +1,11 @@
 //! Eight elements at once on AVX2 with FMA.
 //!
-//! The arithmetic in [`limbs`] and [`product`] is safe code that may only run on a processor with those
+//! The arithmetic in [`limbs`] and [`product`] may only run on a processor with those
 //! instructions. **Why it never runs elsewhere:** [`Avx2`] is private to this file, and the one
 //! place that hands it to generic code is [`Detected::run`]. So if any of its methods is called,
 //! detection has succeeded.
 #![allow(unsafe_code)]
 
-mod column;
 mod constants;
 mod doubles;
 mod limbs;
@@ -43,6 +42,10 @@ impl Detected {
 #[derive(Clone, Copy)]
 struct Avx2<F>(Limbs, PhantomData<F>);
 
+/// Its limbs have not been carried.
+#[derive(Clone, Copy)]
+struct Loose(Limbs);
+
 impl<F: Field> Add for Avx2<F> {
     type Output = Self;
 
@@ -73,10 +76,22 @@ impl<F: Field> Mul for Avx2<F> {
 derive_operators!(Avx2);
 
 impl<F: Field> Raw for Avx2<F> {
+    type Loose = Loose;
+
     #[inline(always)]
     fn read<'a>(words: impl Fn(usize) -> &'a Words) -> Self {
+        Self(detected!(limbs::carry, Self::read_loose(words).0), PhantomData)
+    }
+
+    #[inline(always)]
+    fn read_loose<'a>(words: impl Fn(usize) -> &'a Words) -> Loose {
         let rows = each!(half h => each!(i in [0, 1, 2, 3] => to_vector(*words(4 * h + i))));
-        Self(detected!(limbs::from_rows::<F>, rows), PhantomData)
+        Loose(detected!(limbs::from_rows::<F>, rows))
+    }
+
+    #[inline(always)]
+    fn loose(self) -> Loose {
+        Loose(self.0)
     }
 
     #[inline(always)]
@@ -101,7 +116,12 @@ impl<F: Field> Raw for Avx2<F> {
     }
 
     #[inline(always)]
-    fn plus_or_minus(self, mask: u32, other: Self) -> Self {
+    fn minus(self, other: Loose) -> Self {
+        Self(detected!(limbs::sub::<F>, self.0, other.0), PhantomData)
+    }
+
+    #[inline(always)]
+    fn plus_or_minus(self, mask: u32, other: Loose) -> Self {
         Self(detected!(limbs::plus_or_minus::<F>, self.0, mask, other.0), PhantomData)
     }
 
@@ -111,16 +131,16 @@ impl<F: Field> Raw for Avx2<F> {
     }
 
     #[inline(always)]
-    fn square_minus(&self, a: Self, b: Self) -> Self {
-        let square = detected!(product::square::<F>, &self.0);
+    fn square_minus(&self, a: &Self, b: &Loose) -> Self {
+        let square = detected!(product::mul::<F>, &self.0, &self.0);
         Self(detected!(limbs::sub_both::<F>, square, a.0, b.0), PhantomData)
     }
 
     #[inline(always)]
-    fn advance(self, slope: Self, from: Self, to: Self) -> Self {
+    fn advance(&self, slope: &Self, from: Self, to: Self) -> Self {
         let mut step = to - from;
-        step.scale(&slope);
-        self + step
+        step.scale(slope);
+        *self + step
     }
 
     #[inline(never)]
@@ -132,9 +152,10 @@ impl<F: Field> Raw for Avx2<F> {
 impl<F: Field> Packed<F> for Avx2<F> {
     const LANES: usize = 8;
 
+    /// A routine of its own has a seventh fewer instructions, but an MSM gained nothing by it.
     #[inline(always)]
     fn square(self) -> Self {
-        Self(detected!(product::square::<F>, &self.0), PhantomData)
+        Self(detected!(product::mul::<F>, &self.0, &self.0), PhantomData)
     }
 
     #[inline(always)]

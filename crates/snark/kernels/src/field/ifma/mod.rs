@@ -15,7 +15,7 @@ use std::{
 };
 
 use super::vector::{detected, to_vector, to_words};
-use super::{Field, Packed, Product, Raw, Words, derive_operators};
+use super::{Field, Packed, Product, Raw, Words, derive_operators, nothing_is_loose};
 use crate::Pass;
 use limbs::Limbs;
 
@@ -102,6 +102,8 @@ impl<F: Field> Mul for Ifma<F> {
 derive_operators!(Ifma);
 
 impl<F: Field> Raw for Ifma<F> {
+    nothing_is_loose!();
+
     #[inline(always)]
     fn read<'a>(words: impl Fn(usize) -> &'a Words) -> Self {
         by_halves!(h => {
@@ -146,12 +148,12 @@ impl<F: Field> Raw for Ifma<F> {
     }
 
     #[inline(always)]
-    fn square_minus(&self, a: Self, b: Self) -> Self {
+    fn square_minus(&self, a: &Self, b: &Self) -> Self {
         Self(detected!(product::square_minus::<F>, self.0, a.0, b.0), PhantomData)
     }
 
     #[inline(always)]
-    fn advance(self, slope: Self, from: Self, to: Self) -> Self {
+    fn advance(&self, slope: &Self, from: Self, to: Self) -> Self {
         Self(detected!(product::advance::<F>, self.0, slope.0, from.0, to.0), PhantomData)
     }
 
