@@ -2,7 +2,12 @@
 
 **The problem.** [The target](the-target.md) is missed on AMD's Zen 3, where a batch costs workers 49 core-seconds, three quarters of it in MSMs. [Earlier tuning](workers-cpu.md) was done on processors with AVX-512.
 
-**The result.** On Zen 3 an MSM takes 0.79 of its time. A worker's part of a whole job takes 0.85 to 0.87, where we had aimed for 0.67. IFMA is unchanged, and so is every proof.
+**The result.** On Zen 3 an MSM takes 0.79 to 0.81 of its time. A worker's part of a whole job takes 0.85 to 0.87, where we had aimed for 0.67. IFMA is unchanged, and so is every proof.
+
+| busy, ns a point: medians and ranges of four alternating runs | 2^13 | 2^15 | 2^17 |
+|---|---:|---:|---:|
+| before | 3,392 (3,259–3,433) | 3,053 (2,984–3,094) | 2,656 (2,615–2,693) |
+| after | 2,668 (2,644–2,738) | 2,435 (2,357–2,486) | 2,142 (2,084–2,164) |
 
 **The method.** Rented Zen 3 machines of 32 virtual cores at 3.1 to 3.2 GHz, which count no cycles. Figures are a thread's CPU time, with variants taking turns or running side by side.
 *Busy* means all 32 threads. Other tenants then use most cores' second threads, and how much differs by host and by minute, so **compare only figures of one table**.
@@ -16,7 +21,7 @@
 | vectors loaded a cycle | 2 | |
 
 Eight products take 460 vector operations, so one takes at least 5.6 ns on a whole core and 7.7 on a shared one. It took 9.0 and 14.1, and now takes 7.1 and 11.3.
-An addition of points is six products and about a seventh in sums and conversions, and an MSM of 2^17 takes 19.3 additions a point. That makes 1,040 ns a point on a shared core. It took 2,730, and now takes 2,160.
+An addition of points is six products and about a seventh in sums and conversions, and an MSM of 2^17 takes 19.3 additions a point. That makes 1,020 ns a point on a shared core, so we are at twice the limit.
 
 ## What bound the product
 
