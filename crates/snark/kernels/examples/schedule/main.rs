@@ -1,6 +1,6 @@
 //! Writes the AVX2 kernel's products, as the assembly in `src/field/avx2/scheduled`.
 //!
-//! [`routines`] and [`column`](mod@column) say what is computed, and why it is exact. The rest only
+//! `routines.rs` and `column.rs` say what is computed, and why it is exact. The rest only
 //! chooses the order of instructions and their registers, and the test in `check.rs` shows that the
 //! files compute just that. After a change to a routine, run
 //!
