@@ -56,6 +56,14 @@ fn wide_grids_are_paid_more_and_narrow_ones_what_earlier_versions_promised() {
     assert!(wide.iter().sum::<u64>() > narrow.iter().sum());
 }
 
+#[test]
+fn lanes_widen_the_grids_of_small_chunks_more_than_those_of_large_ones() {
+    let layout = R1csLayout::Quintic.relation().alone();
+    let widths = |log_chunk| Schedule::after_lanes(log_chunk, layout, 4).0;
+    assert_eq!([9, 12, 13].map(widths), [&[2, 2][..], &[2, 2, 3], &[1, 2, 2, 3]]);
+    assert_eq!(widths(16), Schedule::few_barriers(16, layout).0);
+}
+
 /// Earlier versions planned the rounds after lanes as those of one witness, and paid as much for them.
 #[test]
 fn lanes_change_no_cost_of_the_grids_that_earlier_versions_plan() {

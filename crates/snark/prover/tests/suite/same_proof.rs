@@ -79,14 +79,14 @@ fn the_proof_has_not_changed() {
 }
 
 #[test]
-fn sixteen_lanes_of_the_usual_chunk_pass_ten_barriers() {
+fn sixteen_lanes_of_the_usual_chunk_pass_eleven_barriers() {
     for relation in R1csLayout::ALL.map(R1csLayout::relation) {
         for (layout, log_lanes) in relation.layouts().zip((0..=6).cycle()) {
             assert!((0..=20).all(|t| Schedule::after_lanes(t, layout, log_lanes).fits(t, layout)));
         }
     }
     let schedule = Schedule::after_lanes(13, R1csLayout::Quintic.relation().alone(), 4);
-    assert_eq!(schedule.barriers(Scheme::Powers, 4), 10);
+    assert_eq!(schedule.barriers(Scheme::Powers, 4), 11);
 }
 
 #[test]
