@@ -3,6 +3,9 @@
 //! The fixed columns are the same in every lane. So the gates of many rows, each times its `eq`, are
 //! one polynomial in the shard's variables, and a fifth power that four rows read is one monomial.
 
+mod bits;
+mod fifth;
+
 use std::collections::BTreeMap;
 
 use ark_ff::{AdditiveGroup, Field};
@@ -15,6 +18,8 @@ use crate::monomials::Monomials;
 use crate::multilinear::{GRAIN, eq_at, eq_table};
 use crate::table::Table;
 use crate::{Place, Shard, grid, rows};
+use bits::Bits;
+use fifth::FifthPowers;
 
 /// Monomials are merged among so many rows, which are one thread's work.
 const PIECE_ROWS: usize = 1 << 11;
@@ -52,13 +57,14 @@ pub(crate) fn grid(
 
     let (own, far) = y.split_at(place.variables());
     let weights = eq_table(&own[log_lanes..], eq_at(far, place.corner()), shard.rows());
-    let monomials = Monomials::new(&shard.relation, *theta);
+    let (monomials, bits) = (Monomials::new(&shard.relation, *theta), Bits::of(lanes));
     let zeros = || vec![Fr::ZERO; (degree + 1).pow(width as u32)];
     let sum = |(piece, weights)| {
         let classes = classes(shard, &monomials, piece * PIECE_ROWS, weights);
         classes.iter().fold(zeros(), |total, (exponents, class)| {
             let side = exponents.iter().sum::<usize>().max(1) + 1;
-            let own = Kernel::current().run(Sum { exponents, class, side, width, lanes, scales });
+            let own =
+                Sum { exponents, class, side, width, lanes, scales }.on(Kernel::current(), &bits);
             // Each step extends the fastest variable to the full degree, and makes it the slowest.
             let extended = (0..width).fold(own, |grid, _| {
                 let at = |x: u64| grid.chunks(side).map(move |line| interpolate(line, x.into()));
@@ -117,6 +123,7 @@ fn classes(
 }
 
 /// One class's sum on `{0..side}^width`, with a monomial in each element of a vector.
+#[derive(Clone, Copy)]
 struct Sum<'a> {
     exponents: &'a [usize],
     class: &'a Class,
@@ -125,6 +132,19 @@ struct Sum<'a> {
     /// Each `2^width` of them make one term, which has one of the scales.
     lanes: &'a [&'a Vec<Fr>],
     scales: &'a [Fr],
+}
+
+impl Sum<'_> {
+    /// With each monomial summed in the cheapest way that it allows.
+    fn on(self, kernel: Kernel, bits: &Bits) -> Vec<Fr> {
+        let (of_bits, others) = bits.sum(&self);
+        let others = Sum { class: &others, ..self };
+        let of_others = match self.exponents {
+            [5] => kernel.run(FifthPowers(others)),
+            _ => kernel.run(others),
+        };
+        grid::add(of_bits, &of_others)
+    }
 }
 
 impl Pass for Sum<'_> {
@@ -193,16 +213,22 @@ impl Pass for Sum<'_> {
                 }
             }
         }
-        let mut totals = Vec::with_capacity(size);
-        for point in 0..size {
-            let mut total = P::zero();
-            for (sums, &scale) in sums.chunks(size).zip(scales) {
-                total += sums[point] * P::splat(scale);
-            }
-            totals.push(total.sum());
-        }
-        totals
+        totals(&sums, scales)
     }
+}
+
+/// Adds up a grid of vectors for each of the scales.
+#[inline(always)]
+fn totals<P: Packed>(sums: &[P], scales: &[Fr]) -> Vec<Fr> {
+    let (size, mut totals) = (sums.len() / scales.len(), Vec::new());
+    for point in 0..size {
+        let mut total = P::zero();
+        for (sums, &scale) in sums.chunks(size).zip(scales) {
+            total += sums[point] * P::splat(scale);
+        }
+        totals.push(total.sum());
+    }
+    totals
 }
 
 /// Fills in a grid of something that is linear in each variable, from its corners.
@@ -258,6 +284,46 @@ impl Pass for Combine<'_> {
                 sum += weighted_sum(weights, |term| &values[term]);
             }
             sum.store(out);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{RngExt, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+
+    #[test]
+    fn bits_and_fifth_powers_give_the_sums_of_any_monomials() {
+        let rng = &mut ChaCha8Rng::seed_from_u64(1);
+        let shapes: [&[usize]; 9] = [&[], &[1], &[2], &[3], &[4], &[5], &[1, 1], &[2, 1], &[1; 3]];
+        let any = |rng: &mut ChaCha8Rng| -Fr::from(rng.random::<u128>()).square();
+        for (width, count) in [(1, 2), (2, 4), (2, 16), (2, 64), (2, 128), (3, 16)] {
+            // The first six variables are bits, one is all ones, and the last is a bit in most lanes.
+            let mut value = |at| match at {
+                6 => Fr::ONE,
+                7 => any(rng),
+                8 if rng.random_ratio(1, 8) => Fr::from(2),
+                _ => Fr::from(rng.random::<bool>()),
+            };
+            let values = Vec::from_iter((0..count).map(|_| Vec::from_iter((0..9).map(&mut value))));
+            let lanes = &Vec::from_iter(&values);
+            let scales = &Vec::from_iter((0..count >> width).map(|_| any(rng)));
+            for (exponents, monomials) in shapes.into_iter().flat_map(|it| [(it, 1), (it, 99)]) {
+                let positions = (0..monomials * exponents.len()).map(|_| rng.random_range(0..9));
+                let class = &Class {
+                    positions: positions.collect(),
+                    coefficients: (0..monomials).map(|_| any(rng)).collect(),
+                    numbers: Vec::new(),
+                };
+                let side = exponents.iter().sum::<usize>().max(1) + 1;
+                let all = Sum { exponents, class, side, width, lanes, scales };
+                for kernel in Kernel::available() {
+                    assert_eq!(all.on(kernel, &Bits::of(lanes)), kernel.run(all));
+                }
+            }
         }
     }
 }
