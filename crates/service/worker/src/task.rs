@@ -36,6 +36,12 @@ pub struct Work<'a> {
 impl Work<'_> {
     /// The honest answer, unless an input is not what the request names.
     pub fn truth(&mut self) -> Result<Answer, WrongInput> {
+        // Keys that an earlier job has left decoded are likely to serve later ones too.
+        if let Workbench { shard: Some(shard), basis: Some(basis), chunk: None } = &*self.bench
+            && self.request.query.has_msm()
+        {
+            basis.keep_sums(shard);
+        }
         self.bench.answer(self.request, self.read)
     }
 }

@@ -3,12 +3,12 @@
 use std::sync::LazyLock;
 
 use shardproof_circuit::generate::Kind;
-use shardproof_protocol::{Dropped, Order, Report, Request};
+use shardproof_protocol::{Dropped, Order, Report, Request, Workbench};
 use shardproof_prover::fixture::Fixture;
 use shardproof_prover::{Inputs, Query};
 use shardproof_verifier::Wiring;
 use shardproof_worker::fixture::{Harness, ROOMY, RUN, Store, core, digests, request};
-use shardproof_worker::{Core, Event, Item, Limits, Logic};
+use shardproof_worker::{Core, Event, Item, Limits, Logic, Work};
 
 static CUT: LazyLock<Fixture> = LazyLock::new(|| Fixture::generated(Kind::Random, 128, 0, 4));
 
@@ -58,6 +58,19 @@ fn an_msm_waits_for_field_work_unless_that_is_a_later_turn_of_another_tenant() {
         let worker = busy(&wires(0), &[(&field, priority)]);
         assert!(worker.tasks.iter().map(|task| task.holds_msm).eq([false, holds]));
     }
+}
+
+#[test]
+fn sums_of_points_are_kept_from_the_second_job_on() {
+    let cut = Fixture::generated(Kind::Rollup, 1000, 0, 8);
+    let (request, store) = (request(&cut, 1, Query::Wires), Store::of(&cut));
+    let (mut bench, read) = (Workbench::default(), &|digest| store.0.get(&digest).cloned());
+    let [first, second, third] = [(); 3].map(|()| {
+        bench.chunk = None;
+        let answer = Work { request: &request, bench: &mut bench, read }.truth().unwrap();
+        (answer, bench.basis.as_ref().unwrap().memory_bytes())
+    });
+    assert!(first.0 == second.0 && first.1 < second.1 && second == third);
 }
 
 #[test]

@@ -114,6 +114,34 @@ fn what_a_chunk_has_kept_never_changes_an_answer() {
 }
 
 #[test]
+fn the_sums_that_a_basis_keeps_for_several_shards_change_no_answer() {
+    for (lanes, log_chunk) in [([1, 0], 6), ([1, 3], 6), ([2, 2], 4)] {
+        let [one, other] = [Kind::Rollup, Kind::Bits].map(|kind| {
+            Fixture::generated_stack(kind, 1000, 7, 3, log_chunk).with_lanes(lanes[0], lanes[1])
+        });
+        assert_eq!(one.bases, other.bases);
+        let mut has_grown = false;
+        for number in 0..4 {
+            let (basis, place) = (one.basis(number), one.array().place(number));
+            let (bare, chunks) = (basis.memory_bytes(), [&one, &other].map(|it| it.chunk(number)));
+            for (cut, chunk) in [&one, &other].into_iter().zip(&chunks).cycle().take(4) {
+                let answer = chunk.clone().answer(&Query::Wires, Some(&basis));
+                assert_eq!(answer, replayed(cut, number, place, &Query::Wires));
+                basis.keep_sums(chunk.shard());
+            }
+            has_grown |= basis.memory_bytes() > bare;
+            let first = one.basis(number);
+            first.keep_sums(chunks[0].shard());
+            let [kept, gone] = chunks;
+            drop(gone);
+            basis.keep_sums(kept.shard());
+            assert_eq!(basis.memory_bytes(), first.memory_bytes());
+        }
+        assert!(has_grown);
+    }
+}
+
+#[test]
 fn a_query_with_a_point_of_another_length_is_refused() {
     let cut = stack(11, [1, 2], 5);
     let (_, history) = cut.attempt(Schedule(vec![2]), |_, _, _| ());
