@@ -1,6 +1,7 @@
 //! The queue, the caches and sessions.
 
 use std::sync::LazyLock;
+use std::time::Duration;
 
 use shardproof_circuit::generate::Kind;
 use shardproof_protocol::{Dropped, Order, Report, Request, Workbench};
@@ -49,14 +50,26 @@ fn field_work_goes_first_then_priority_then_arrival() {
 }
 
 #[test]
-fn an_msm_waits_for_field_work_unless_that_is_a_later_turn_of_another_tenant() {
-    for (tenant, priority, holds) in
-        [(None, 1, true), (Some("other"), 0, true), (Some("other"), 1, false)]
+fn an_msm_waits_for_field_work_but_not_without_end_for_later_turns_of_another_tenant() {
+    let patient = [true, true, true, true, true];
+    // It has waited 0, 150, 300, 300 and 450 ms, and has run 150 ms beside the third.
+    let bounded = [true, true, false, true, false];
+    for (tenant, priority, expected) in
+        [(None, 1, patient), (Some("other"), 0, patient), (Some("other"), 1, bounded)]
     {
-        let mut field = table(1);
-        field.job.tenant = tenant.map_or(field.job.tenant, String::from);
-        let worker = busy(&wires(0), &[(&field, priority)]);
-        assert!(worker.tasks.iter().map(|task| task.holds_msm).eq([false, holds]));
+        let mut worker = busy(&wires(0), &[]);
+        let holds = [1, 2, 3, 4, 5].map(|chunk| {
+            let mut field = table(chunk);
+            field.job.tenant = tenant.map_or(field.job.tenant, String::from);
+            worker.assign(&field, priority);
+            worker.finish_fetches();
+            let task = worker.tasks.remove(1).expect("it runs beside the MSM");
+            let holds = task.holds_msm;
+            worker.now += Duration::from_millis(150);
+            worker.send(Event::Computed(task.run(&|item| worker.disk.get(&item).cloned())));
+            holds
+        });
+        assert_eq!(holds, expected);
     }
 }
 
