@@ -121,6 +121,7 @@ Several cite `scripts/figures`, which was last in adb0a20.
 | [s3-backoff](s3-backoff.md) | What happens when S3 says to slow down? |
 | [inputs-from-standbys](inputs-from-standbys.md) | How do keys reach workers from an ordinary S3 without crossing the leader's link? |
 | [registration-handover](registration-handover.md) | How does a registration outlast its leader? |
+| [around-the-msms](around-the-msms.md) | Which of a worker's terms and field work can be left out, and are eleven barriers better than ten? |
 | [worker-memory](worker-memory.md) | Which chunks does a worker keep when they do not all fit? |
 | [event-driven-scheduler](event-driven-scheduler.md) | What does a scheduler that is driven by events gain? |
 | [rebalancing](rebalancing.md) | Why did one liar more than double a job? |

@@ -70,4 +70,4 @@ A tenant has at most 32 jobs and 8,192 chunks under way, and its lowest batch is
 
 The leader is *full* while calls wait over 10 ms for its core thread, and that thread is 95% busy or the process uses 90% of its cores. The number of jobs under way then falls by an eighth each second, to no fewer than 32, and the earliest turns get the places. That holds for a tenant's lowest batch too.
 
-A worker does field work and stacked helpers before other MSMs, and otherwise serves the earliest turn first. An MSM that has begun pauses for up to 0.2 s for each such step, unless that is another tenant's later turn. At each barrier a job can also wait for one request that has begun, which [the price](../docs/chunks.md#the-price) bounds. When a job ends, its requests stop at once.
+A worker does field work and stacked helpers before other MSMs, and otherwise serves the earliest turn first. An MSM that has begun pauses for up to 0.2 s for each such step, and for other tenants' later turns [only so long in all](around-the-msms.md#the-workers-queue). At each barrier a job can also wait for one request that has begun, which [the price](../docs/chunks.md#the-price) bounds. When a job ends, its requests stop at once.

@@ -50,7 +50,7 @@ A bare loop of that pattern reaches 4.2 instructions a cycle, whatever their ord
 
 [Wider grids lost](fewer-barriers.md) for one witness. Sixteen lanes share their rounds, so the budget of points now grows with the square root of the lanes. Widths 1, 1, 1, 2, 3 become 2, 3, 3.
 A leader makes a sixth fewer requests, a chunk's replies grow from 86 to 107 KB, and the workers pay 6 to 8% of a batch. An earlier trial, with four workers on the imitated internet, took 2.27 to 2.51 s a job against 2.53 to 2.62.
-Where workers are the limit and leaders are not, this is a loss.
+Where workers are the limit and leaders are not, this is a loss, so large chunks [now have eleven](around-the-msms.md#barriers).
 
 A table of 64 rows would allow widths 2, 2, 3, with a quarter fewer points. By a count, that takes 4% off the workers and adds about as much to the leader. It was not built.
 
@@ -77,6 +77,6 @@ Lowering one takes a version of the weights in each run's record.
 | Reading a point without carrying its limbs | 0.987 of an MSM, for a second invariant. With the inverse's product moved behind the square, 0.98. |
 | Huge pages for the heap, by `GLIBC_TUNABLES=glibc.malloc.hugetlb=1` | 0.97 with AVX2 and 0.95 with IFMA, in one run of `payments`. That is near the noise, and a worker's memory was not measured. |
 | MULX beside the vector units | By a count, the product leaves an older core less than one of its six instructions a cycle. |
-| Keeping each column's sums of points | They are 6% of `payments`, and would double the memory of a basis. |
+| Keeping each column's sums of points | They are 6% of `payments`, and would double the memory of a basis. [They were built later.](around-the-msms.md#sums-of-points) |
 | Stored multiples for the combiner's five MSMs | Those always have the same points, and take 0.12 to 0.35 core-seconds a job with AVX2. By a count a table takes off 22%, for up to 64 MB a setup and about a second that a new leader would pay first. So they gained only what every MSM did. |
 | Fewer threads for those MSMs | One of 2^14 to 2^16 terms takes 7 to 22% more CPU on eight threads than on one, and 37 to 84% more on 32. The count of additions does not explain it at eight. One thread would lengthen every job. |
