@@ -16,3 +16,8 @@ A leader logs a verdict before it is durable, so trusting the log alone would ha
 
 **Test.** `scripts/check-promises doctor FOLDER P44` forges that scene, which the earlier checker reports and this one does not. It also forges it with no logged verdict, with a read of the feed, and with a disaster that may lose nothing. All three are caught.
 The record of seed 82010 is gone, and was not judged again.
+
+## With several cells
+
+Seed 806070 reported P41, P42 and P44 for a verdict of cell 1, 14 ms before the second challenge and 0.3 s before every disk was destroyed. The market had read cell 0's feed in between, and the checker took that for a read of both.
+Only a read of the tenant's own cell counts now, or of any cell if the record does not show which that is. The same record then passes. `doctor` forges both reads.

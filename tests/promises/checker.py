@@ -187,16 +187,17 @@ class Record:
         is_cut = era > 0 and began < self.cuts[era - 1]["at"]
         return is_cut or any(self.was_damaged(call.get("statement"), read["t1"]) for call in sent)
 
-    def was_convicted_unseen(self, liars, by):
+    def was_convicted_unseen(self, tenant, liars, by):
         """Whether one of them got a verdict by that time, which a disaster destroyed before the market could read it.
 
         A leader logs a verdict before it is durable, so the log alone shows nothing. It counts only if the next disaster
-        may lose what was recorded, and nobody had read the feed to its end in between."""
+        may lose what was recorded, and nobody had read that tenant's cell's feed to its end in between."""
         cut = next((cut for cut in self.cuts if cut["at"] > by), None)
         if not cut or cut["how"] not in ("backup", "both-back") or cut.get("bucket_kept"):
             return False
         is_read = any(
             (call["op"], call["who"], call["status"]) == ("verdicts", "market", 200)
+            and self.home(tenant) in (None, call.get("cell", 0))
             and len(call["reply"]) < VERDICTS_A_PAGE
             and by < call["t0"]
             and call["t1"] < cut["at"]
@@ -448,7 +449,7 @@ class Record:
                 second = sorted(firsts.values())[1]
                 is_named = any(self.convicted.get(liar, NEVER) <= second + 50 for liar in self.liars[run])
                 view.count("P44", run, is_named)
-                if run not in told and not is_named and not self.was_convicted_unseen(self.liars[run], second / 1000):
+                if run not in told and not is_named and not self.was_convicted_unseen(tenant, self.liars[run], second / 1000):
                     told.add(run)
                     liars = {
                         liar[:10]: (self.workers[liar]["behaviour"], self.convicted.get(liar))

@@ -206,7 +206,7 @@ def new_challenge(r):
     log.append(next(e for e in log if e["event"] == "seen" and not r.liars[e["run"]]) | {"challenges": "0" * 64})
 
 
-def challenge_before_a_disaster(is_logged=True, is_read=False, bucket_kept=False):
+def challenge_before_a_disaster(is_logged=True, is_read=False, bucket_kept=False, elsewhere=False):
     """A lie and a second challenge, and then a backup is restored. With none of the changes, nothing is wrong."""
 
     def change(r):
@@ -215,9 +215,10 @@ def challenge_before_a_disaster(is_logged=True, is_read=False, bucket_kept=False
         at = max(each["t1"] for each in r.lines) + 1
         seen = next(e for e in log if e["event"] == "seen") | {"run": "0" * 32, "at_ms": 1000 * at}
         log += [seen, seen | {"event": "lie"}, seen | {"challenges": "0" * 64, "at_ms": 1000 * at + 200}]
-        r.logged_verdicts = [(liar, 1000 * at + 100)] * is_logged
+        r.logged_verdicts = r.logged_verdicts + [(liar, 1000 * at + 100)] * is_logged
         if is_read:
-            add(r, calls(r, "verdicts", lambda c: c["who"] == "market")[-1], at + 0.3)
+            is_that_feed = lambda c: c["who"] == "market" and (c.get("cell", 0) != r.home(seen["tenant"])) == elsewhere
+            add(r, calls(r, "verdicts", is_that_feed)[-1], at + 0.3)
         restore = {"kind": "restore", "how": "backup", "promise": None, "code": 0, "said": ""}
         add(r, restore, at + 1, keeps=at - 1, bucket_kept=bucket_kept)
 
@@ -599,6 +600,9 @@ HARMLESS = {
     "P44 with a verdict that was destroyed unread": challenge_before_a_disaster(),
     "P61 with a whole backup": backup_that(lambda *_: None),
 }
+HARMLESS_WITH_CELLS = {
+    "P44 with a read of another cell's feed": challenge_before_a_disaster(is_read=True, elsewhere=True),
+}
 
 
 def main():
@@ -608,7 +612,8 @@ def main():
     before = {(each.promise, each.what) for each in original.check()}
     more = (WITH_CELLS if len(original.cells) > 1 else {}) | (WITH_SPANS if original.run.get("spanning") else {})
     more |= WITH_DRAINS if calls(original, "drain") else {}
-    for promise, change in (DOCTORS | more | BLINDING | HARMLESS).items():
+    harmless = HARMLESS | (HARMLESS_WITH_CELLS if len(original.cells) > 1 else {})
+    for promise, change in (DOCTORS | more | BLINDING | harmless).items():
         if sys.argv[2:] and promise.split()[0] not in sys.argv[2:]:
             continue
         record = copy.copy(original)
@@ -624,7 +629,7 @@ def main():
         if promise in BLINDING:
             is_noticed = name in original.cases and name in record.unjudged_aims(broken)
             found = [Broken(name, "it is not judged", ())] * is_noticed
-        if promise in HARMLESS:
+        if promise in harmless:
             print(f"{promise}: FALSE ALARM: {found[0].what[:130]}" if found else f"{promise}: no alarm", flush=True)
             missed += bool(found)
             continue

@@ -332,12 +332,12 @@ class History(View):
                 is_true = all(call.get("quality", "good") == "good" for call in record.writes.get((tenant, batch), ()))
                 liars = record.liars[tenant, batch]
                 most = max((each for each in seen if each.job), key=lambda each: each.job["attempts"])
-                keys = sum(liar in record.convicted or record.was_convicted_unseen({liar}, most.t1) for liar in liars)
+                keys = sum(liar in record.convicted or record.was_convicted_unseen(tenant, {liar}, most.t1) for liar in liars)
                 self.count("P42", (tenant, batch), is_true)
                 if is_true and most.job["attempts"] - 1 > keys:
                     self.fail("P42", f"{tenant}/{batch} took {most.job['attempts']} attempts for {keys} convicts", most)
                 self.count("P41", (tenant, batch), is_true and liars & set(record.convicted))
-                if is_true and not liars & set(record.convicted) and not record.was_convicted_unseen(liars, again.t1):
+                if is_true and not liars & set(record.convicted) and not record.was_convicted_unseen(tenant, liars, again.t1):
                     self.fail(
                         "P41",
                         f"{tenant}/{batch} took {again.job['attempts']} attempts, and none of its liars {[w[:10] for w in record.liars[tenant, batch]]} was named",
