@@ -2,8 +2,10 @@
 
 use std::collections::BTreeSet;
 use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
+use shardproof_circuit::generate::{Generator, Kind};
 use shardproof_client::{Client, Slicing};
 use shardproof_lab::cluster::{Cluster, ClusterConfig, Coordinator, Cut};
 use shardproof_lab::damage::{Meddler, Meddling};
@@ -131,8 +133,8 @@ async fn or_only_reads_and_empty_blobs() {
     makes_way_if_its_puts(|| Meddling::RefuseBody(503)).await;
 }
 
-async fn makes_way_if_its_puts(meet: fn() -> Meddling) {
-    let service = Service::start(Shape { coordinators: 2, ..SMALL }).await;
+/// Makes the standby lead, with a link of its own to the bucket. Returns that, and the new standby.
+async fn lead_through_a_meddler(service: &Service) -> (Meddler, &Coordinator) {
     let (sound, muted) = pair(&service.cluster).await;
     let node = service.cluster.stores.as_ref().unwrap().config().s3.remove(0);
     let link = Meddler::before(node.trim_start_matches("http://")).await.unwrap();
@@ -144,10 +146,48 @@ async fn makes_way_if_its_puts(meet: fn() -> Meddling) {
     service.submit(0, 0).await.unwrap();
     service.proved(0, 0).await;
     sound.process.restart().unwrap();
+    (link, sound)
+}
+
+async fn makes_way_if_its_puts(meet: fn() -> Meddling) {
+    let service = Service::start(Shape { coordinators: 2, ..SMALL }).await;
+    let (link, sound) = lead_through_a_meddler(&service).await;
     link.meddle(move |request| request.starts_with("PUT ").then(meet));
     eventually("the standby leads", async || crate::lone::readiness(sound).await.is_ok()).await;
     service.submit(1, 1).await.unwrap();
     service.proved(1, 1).await;
+}
+
+/// The next leader would begin the keys again, and fill its own link.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_leader_whose_registration_fills_its_link_stays_and_one_that_is_far_without_it_goes() {
+    let service = Service::start(Shape { coordinators: 2, ..SMALL }).await;
+    let (link, sound) = lead_through_a_meddler(&service).await;
+    // Only a leader with a job measures its distance.
+    service.cluster.fleet.workers().iter().for_each(|it| it.process.kill());
+    service.submit(1, 1).await.unwrap();
+    let first = epoch(&service.cluster).await;
+
+    let queued = |request: &str| {
+        request.contains("/probe ").then_some(Meddling::Delay(Duration::from_secs(1)))
+    };
+    let are_keys_on_their_way = AtomicBool::new(false);
+    link.meddle(move |request| {
+        let puts = |folder| request.starts_with("PUT ") && request.contains(folder);
+        if puts("/keys/") {
+            are_keys_on_their_way.store(true, SeqCst);
+            return Some(Meddling::Delay(Duration::from_secs(5)));
+        }
+        are_keys_on_their_way.fetch_and(!puts("/circuit/"), SeqCst);
+        queued(request).filter(|_| are_keys_on_their_way.load(SeqCst))
+    });
+    let file = service.folder.path("another");
+    Generator::new(Kind::Random, 1 << SMALL.log_gates, 2).unwrap().write_circuit(&file).unwrap();
+    service.alice.register(&file, Some(1 << SMALL.log_chunk), |_| {}).await.unwrap();
+    assert_eq!(epoch(&service.cluster).await, first);
+
+    link.meddle(queued);
+    eventually("the standby leads", async || crate::lone::readiness(sound).await.is_ok()).await;
 }
 
 async fn pair(cluster: &Cluster) -> (&Coordinator, &Coordinator) {
