@@ -84,6 +84,15 @@ async fn a_contract_that_keeps_no_statements_is_refused_before_any_post() {
     assert_eq!(rig.anvil.sent(1).await, 0);
 }
 
+#[tokio::test]
+async fn a_relay_whose_contract_is_of_another_kind_names_the_option() {
+    let mut rig = Rig::start().await;
+    let registry = rig.use_registry().await;
+    rig.target = format!("--rollup {registry}");
+    let relay = rig.relay("relay", 1, "");
+    eventually("it says so", async || said(&relay).contains("a read; check --rollup")).await;
+}
+
 /// A proxy that has lost its coordinator answers by itself, with any status.
 #[tokio::test]
 async fn a_proxys_own_pages_do_not_stop_the_relay() {

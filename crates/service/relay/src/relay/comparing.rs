@@ -10,7 +10,7 @@ use futures::future::try_join_all;
 use tokio::time::Instant;
 
 use super::{Accepted, End, READS_AT_ONCE, Relay};
-use crate::chain::Block;
+use crate::chain::{Block, Chain};
 use crate::contract::{Contract, State};
 use crate::queue::Part;
 use crate::{Confirmations, Refusal, recut};
@@ -126,8 +126,13 @@ impl<C: Contract> Relay<'_, C> {
     /// The latest block, and the latest that has its confirmations. `None` if the queue that they were
     /// counted against has been dropped.
     pub(super) async fn read_chain(&mut self, block: Block) -> Result<Option<(State, State)>> {
-        let latest = self.contract.state(block, &self.queue).await?;
         let address = self.config.target.address();
+        let latest = match self.contract.state(block, &self.queue).await {
+            Err(error) if Chain::is_unknown_call(&error) => {
+                return Err(error.context(format!("{address} refuses a read; check {}", C::OPTION)));
+            }
+            latest => latest?,
+        };
         ensure!(latest.is_deployed, "no contract is at {address}; check {}", C::OPTION);
         if self.compared.is_none() && latest.next_batch != self.mined {
             self.first = self.contract.first(latest).await?;
