@@ -3,13 +3,13 @@
 use std::path::Path;
 
 use alloy_consensus::{SignableTransaction, TxEip1559, TxEnvelope};
-use alloy_network::TxSignerSync;
 use alloy_network::eip2718::{Decodable2718, Encodable2718};
-use alloy_primitives::{Address, Bytes};
+use alloy_primitives::{Address, Bytes, Signature};
 use alloy_provider::{Provider, RootProvider};
 use alloy_rpc_types_eth::TransactionRequest;
 use alloy_signer_local::PrivateKeySigner;
 use anyhow::{Context, Result, anyhow, ensure};
+use secp256k1::{Message, SecretKey, ecdsa::RecoverableSignature};
 use serde::Deserialize;
 
 use crate::{Url, connect};
@@ -18,7 +18,7 @@ use crate::{Url, connect};
 pub struct Signer(Kind);
 
 enum Kind {
-    Local(PrivateKeySigner),
+    Local { key: SecretKey, account: Address },
     Remote { signer: RootProvider, url: Url, account: Address },
 }
 
@@ -33,7 +33,7 @@ enum Signed {
 impl Signer {
     /// From a private key in hexadecimal. The error does not repeat it.
     pub fn from_key(key: &str) -> Result<Self> {
-        Ok(Self(Kind::Local(key.parse().ok().context("a private key is 64 hexadecimal digits")?)))
+        Self::local(&key.parse().ok().context("a private key is 64 hexadecimal digits")?)
     }
 
     /// From an encrypted key in Ethereum's keystore format, version 3.
@@ -48,7 +48,13 @@ impl Signer {
                 cause.replace("`crypto`", "`crypto` (rename the `Crypto` that ethers writes)");
             anyhow!("cannot open the keystore {}: {cause}", file.display())
         })?;
-        Ok(Self(Kind::Local(key)))
+        Self::local(&key)
+    }
+
+    /// libsecp256k1 signs, since alloy's signer may branch on secrets (RUSTSEC-2026-0387).
+    fn local(read: &PrivateKeySigner) -> Result<Self> {
+        let key = SecretKey::from_secret_bytes(read.to_bytes().0)?;
+        Ok(Self(Kind::Local { key, account: read.address() }))
     }
 
     /// A JSON-RPC endpoint that answers `eth_signTransaction` for this account.
@@ -58,16 +64,19 @@ impl Signer {
 
     /// The account that it signs for.
     pub fn address(&self) -> Address {
-        match &self.0 {
-            Kind::Local(key) => key.address(),
-            Kind::Remote { account, .. } => *account,
-        }
+        let (Kind::Local { account, .. } | Kind::Remote { account, .. }) = self.0;
+        account
     }
 
     /// The transaction as a node takes it.
-    pub async fn sign(&self, mut transaction: TxEip1559) -> Result<Vec<u8>> {
+    pub async fn sign(&self, transaction: TxEip1559) -> Result<Vec<u8>> {
         let signature = match &self.0 {
-            Kind::Local(key) => key.sign_transaction_sync(&mut transaction)?,
+            Kind::Local { key, .. } => {
+                let hash = Message::from_digest(transaction.signature_hash().0);
+                let (parity, compact) =
+                    RecoverableSignature::sign_ecdsa_recoverable(hash, key).serialize_compact();
+                Signature::from_bytes_and_parity(&compact, parity.to_u8() == 1)
+            }
             Kind::Remote { signer, url, account } => {
                 let mut request: TransactionRequest = transaction.clone().into();
                 // Some signers read the call only under its older name, `data`.
@@ -92,5 +101,24 @@ impl Signer {
             }
         };
         Ok(TxEnvelope::from(transaction.into_signed(signature)).encoded_2718())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use alloy_network::TxSignerSync;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_local_key_signs_the_bytes_that_alloy_does() {
+        for nonce in 1..=16 {
+            let key = format!("{nonce:064x}");
+            let mut transaction = TxEip1559 { chain_id: 1, nonce, ..TxEip1559::default() };
+            let ours = Signer::from_key(&key).unwrap().sign(transaction.clone()).await.unwrap();
+            let alloy: PrivateKeySigner = key.parse().unwrap();
+            let signature = alloy.sign_transaction_sync(&mut transaction).unwrap();
+            assert_eq!(ours, TxEnvelope::from(transaction.into_signed(signature)).encoded_2718());
+        }
     }
 }
