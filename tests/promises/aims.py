@@ -13,7 +13,7 @@ OF_DISASTERS = {
     "bucket-rollback": promises(63),
     "both-back": promises(64),
 }
-OF_FAULTS = OF_DISASTERS | {"drought": promises(29), "drill": promises(61), "rewinds": promises(*range(150, 154))}
+OF_FAULTS = OF_DISASTERS | {"drought": promises(29), "drill": promises(61), "rewinds": promises(*range(150, 154), 155)}
 OF_FAULTS_IN_A_GROUP = {"quorum": promises(23), "disk": promises(59), "one-member": promises(58, 59)}
 # An act is a scene, and its kind if it has several.
 OF_ACTS = {

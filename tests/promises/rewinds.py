@@ -85,11 +85,15 @@ class Chain:
 
     def extend(self) -> None:
         """Now and then with the statement of a deleted batch."""
-        rng, number = self.caller.random, self.end()
+        rng = self.caller.random
         repeats = self.deleted > FIRST and rng.random() < 0.2
         batch = self.batches[rng.randrange(FIRST, self.deleted)] if repeats else self.fresh()
+        self.append("P153" if repeats else "P150", batch)
+
+    def append(self, promise: str, batch: Batch) -> None:
+        number = self.end()
         self.send(number, batch)
-        self.check_proof("P153" if repeats else "P150", number, batch)
+        self.check_proof(promise, number, batch)
         self.batches[number] = batch
 
     def rewind(self) -> None:
@@ -107,6 +111,8 @@ class Chain:
         self.hold("P150", f"late deletion of batch {first} is refused", reply.get("code") == "forked", reply)
         reply = self.ask(*call)
         self.hold("P150", "repeated rewind begins no other generation", reply.get("number") == old + 1, reply)
+        if first < end:
+            self.append("P155", self.withdrawn[-1][-1])
 
     def delete(self) -> None:
         before = max(self.deleted, self.end() - self.caller.random.randint(0, 3))
