@@ -10,6 +10,17 @@
 
 **Options.** The stores know the histories that they descend from, but a backup that is restored twice gives two of which neither knows the other. Taking any signed payslip would pay another service's work.
 
-**Limit.** If no receipt of the cell's first history is left either, the books cannot tell. That pay still comes out of later pay, and the worker's claim makes up for it.
-
 **Tests.** `nor_does_that_of_a_history_of_which_no_receipt_is_left`, and `a_history_with_no_receipt_left_is_this_services_…`.
+
+## If the first history is lost too
+
+That fix knew a deployment only by a receipt of its first history. A backup from before a cell's first receipt leaves none.
+
+**Fix.** `GET /v1/cells` names each cell's deployment, and the market adds those to its histories whenever it lists the cells. It does that before it rebuilds its books. A rehearsal has the same ids, but sends no notes.
+
+| not chosen | why |
+|---|---|
+| The header `Shardproof-Service` | It has the id of cell 0 alone. |
+| A worker's note of a later run, whose receipt the books have | A worker that has not served that cell since would still lose. |
+
+**Test.** `a_payslip_counts_though_no_receipt_of_the_first_history_is_left`. It was a test of the books alone, which cannot know this. It now has a real market, service and chain.

@@ -6,7 +6,7 @@ A reviewer who wrote none of it tried 938b28f8 on real processes, beside 507f417
 
 | what | state |
 |---|---|
-| [Pay came out of later pay if its whole history was lost](../bugs/lost-history-is-another-services.md). 507f417b has it too. | Fixed by the reviewer, but for a cell's first history. |
+| [Pay came out of later pay if its whole history was lost](../bugs/lost-history-is-another-services.md). 507f417b has it too. | Fixed by the reviewer, and later for a cell's first history too. |
 | P106 had lost "a false lot is never used or paid", though stored lots are still judged. | P113 has it now. |
 | A new worker ends its session when a 507f417b leader gives it a lot, and joins again. Every job was proved. | Left. Workers are upgraded after coordinators. |
 | If one file has many inputs, `prove` names the file and not the input that fails, as 507f417b did. `--json` has its number. | Left. |

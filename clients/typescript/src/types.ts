@@ -75,6 +75,8 @@ export interface components {
              * @description Consecutive from zero.
              */
             cell: number;
+            /** @description The id by which its workers' notes name it. */
+            deployment?: string | null;
             /** @description The address of the coordinator that is thought to lead it. */
             leader?: string | null;
         };

@@ -47,6 +47,10 @@ class CellStatus(TypedDict):
     """
     Consecutive from zero.
     """
+    deployment: NotRequired[str | None]
+    """
+    The id by which its workers' notes name it.
+    """
     leader: NotRequired[str | None]
     """
     The address of the coordinator that is thought to lead it.

@@ -14,7 +14,7 @@ impl Client {
         match self.transport.get("/v1/cells").await {
             // A market upgrades its commands first, so the service may be from before cells.
             Err(error) if error.code() == Some(ErrorCode::NotFound) => {
-                Ok(vec![CellStatus { cell: 0, leader: None }])
+                Ok(vec![CellStatus { cell: 0, leader: None, deployment: None }])
             }
             cells => cells,
         }

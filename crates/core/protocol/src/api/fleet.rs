@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use shardproof_digest::Digest;
 use utoipa::ToSchema;
 
-use crate::Address;
+use crate::{Address, Id};
 
 /// How many cells a service is to have.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -20,6 +20,10 @@ pub struct CellStatus {
     pub cell: u32,
     /// The address of the coordinator that is thought to lead it.
     pub leader: Option<String>,
+    /// The id by which its workers' notes name it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub deployment: Option<Id>,
 }
 
 /// How the leader regards a worker.

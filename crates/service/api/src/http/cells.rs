@@ -46,5 +46,6 @@ async fn add_cells(
 
 fn status(api: &Api, node: &Node) -> CellStatus {
     let own = node.leader().is_ok().then(|| api.cells.advertise().into());
-    CellStatus { cell: node.cell(), leader: own.or_else(|| node.followed()) }
+    let leader = own.or_else(|| node.followed());
+    CellStatus { cell: node.cell(), leader, deployment: node.deployment() }
 }

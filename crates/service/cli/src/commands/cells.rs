@@ -19,7 +19,7 @@ pub fn run(Args { count, service }: Args, output: Output) -> Result<Outcome> {
         Some(count) => Ok(client.add_cells(count).await?),
         None => Ok(client.cells().await?),
     })?;
-    let line = |CellStatus { cell, leader }: &CellStatus| {
+    let line = |CellStatus { cell, leader, .. }: &CellStatus| {
         format!("cell {cell}: {}", leader.as_deref().unwrap_or("no leader"))
     };
     output.yes(&cells, lines(&cells, "", line))

@@ -23,6 +23,13 @@ pub async fn await_notes(member: &Member, kind: &str, count: usize) {
     until(kind, async || Ok(record()?.matches(kind).count() >= count)).await.unwrap();
 }
 
+async fn restore(stage: &Stage) {
+    let coordinator = &stage.cluster.coordinators[0];
+    coordinator.process.kill();
+    fs::remove_dir_all(&coordinator.disk).unwrap();
+    maintain(stage, "restore --replace --accept-loss --from").await;
+}
+
 /// The worker has collected for two runs, of which the service has lost one. Returns the pay for each.
 /// With a `whole_history`, that run came after an earlier restore of the same backup.
 async fn lose_a_paid_receipt(stage: &Stage, whole_history: bool) -> (Member, Process, U256) {
@@ -33,19 +40,14 @@ async fn lose_a_paid_receipt(stage: &Stage, whole_history: bool) -> (Member, Pro
     let each = stage.tally().await.unwrap()[&member.address];
     coordinator.process.kill();
     maintain(stage, "backup --out").await;
-    let restore = async || {
-        coordinator.process.kill();
-        fs::remove_dir_all(&coordinator.disk).unwrap();
-        maintain(stage, "restore --replace --accept-loss --from").await;
-    };
     if whole_history {
-        restore().await;
+        restore(stage).await;
     }
     stage.prove(0).await.unwrap();
     assert_eq!(stage.collect(&member, each + each).await.unwrap(), each + each);
     await_notes(&member, "\"receipt\":1", 1).await;
     stage.market.kill();
-    restore().await;
+    restore(stage).await;
     await_notes(&member, "\"closed\"", 1).await;
     (member, worker, each)
 }
@@ -79,6 +81,38 @@ async fn pay_whose_receipt_the_books_have_lost_too_does_not_come_out_of_later_pa
 #[tokio::test]
 async fn nor_does_that_of_a_history_of_which_no_receipt_is_left() {
     lose_the_books_too(true).await;
+}
+
+#[tokio::test]
+async fn a_payslip_counts_though_no_receipt_of_the_first_history_is_left() {
+    lose_every_receipt_and_the_books(0).await;
+}
+
+#[tokio::test]
+async fn also_in_a_later_cell() {
+    lose_every_receipt_and_the_books(1).await;
+}
+
+/// The later pay is for a run of the other cell.
+async fn lose_every_receipt_and_the_books(cell: usize) {
+    let dir = Scratch::new();
+    let stage = without_judges(&dir).await;
+    let member = stage.enrol("worker").await.unwrap();
+    let _worker = stage.start(&member, None).unwrap();
+    stage.cluster.coordinators[0].process.kill();
+    maintain(&stage, "backup --out").await;
+    stage.prove(cell).await.unwrap();
+    let each = stage.tally().await.unwrap()[&member.address];
+    assert_eq!(stage.collect(&member, each).await.unwrap(), each);
+    await_notes(&member, "\"receipt\":0", 1).await;
+    stage.market.kill();
+    restore(&stage).await;
+    fs::remove_dir_all(dir.path().join("market")).unwrap();
+    stage.prove(1 - cell).await.unwrap();
+    stage.market.restart().unwrap();
+    assert_eq!(stage.collect(&member, U256::ZERO).await.unwrap(), U256::ZERO);
+    let said = stage.run("stake collect --dir worker", &member.owner).await.unwrap();
+    assert_eq!(said["collected"], json!(each.to_string()));
 }
 
 async fn lose_the_books_too(whole_history: bool) {

@@ -47,7 +47,10 @@ impl FalseCoordinator {
             response
         };
         let routes = Router::new()
-            .route("/v1/cells", get(async || Json([CellStatus { cell: 0, leader: None }])))
+            .route(
+                "/v1/cells",
+                get(async || Json([CellStatus { cell: 0, leader: None, deployment: None }])),
+            )
             .route("/v1/verdicts", get(page))
             .route("/v1/evidence/{digest}", get(async move || bundle))
             .layer(map_response(with_version));

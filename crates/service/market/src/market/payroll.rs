@@ -19,8 +19,9 @@ impl Market {
     pub(super) async fn read_receipts(&self) -> Infallible {
         let (service, period) = (&self.config.service, self.config.period);
         let list = repeat("listing the cells", period, async || {
-            let count = service.cells().await?.len();
-            locked(&self.cells).resize(count, false);
+            let cells = service.cells().await?;
+            self.books.note_deployments(cells.iter().filter_map(|it| it.deployment))?;
+            locked(&self.cells).resize(cells.len(), false);
             Ok(())
         });
         let read =

@@ -16,7 +16,7 @@ use super::entries::{ENTRIES, Entries, find};
 use super::pricing::{IN_FORCE, in_force};
 use super::{Books, RUNS};
 
-/// Those of the receipts that were read or recovered. Another service may sign with the same key.
+/// Each cell's first, and those of the receipts that were read or recovered. Another service may sign with the same key.
 pub(super) const HISTORIES: Table<[u8; 16], ()> = Table::new("histories");
 /// The latest [`Rebuild`], as JSON.
 const REBUILD: Table<(), &[u8]> = Table::new("rebuild");
@@ -39,6 +39,18 @@ fn last_rebuild(change: &WriteTransaction) -> Result<Option<Rebuild>> {
 }
 
 impl Books {
+    /// The service has these cells. A restore may have left no receipt that names them.
+    pub(in crate::market) fn note_deployments(&self, ids: impl Iterator<Item = Id>) -> Result<()> {
+        let (change, mut is_news) = (self.change()?, false);
+        for id in ids {
+            is_news |= change.open_table(HISTORIES)?.insert(id.0, ())?.is_none();
+        }
+        if is_news {
+            change.commit()?;
+        }
+        Ok(())
+    }
+
     /// Those of the `runs` that are counted for this worker, each with its cost. That is not known
     /// if the run was paid in another way, or an earlier version has it in the sums.
     pub(in crate::market) fn counted(

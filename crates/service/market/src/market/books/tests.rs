@@ -368,23 +368,6 @@ fn a_history_with_no_receipt_left_is_this_services_if_it_has_accepted_answers_of
     assert_eq!([5, 6].map(|it| books.recover(&note(it, it), None).unwrap()), [true, false]);
 }
 
-/// See journal/bugs/lost-history-is-another-services.md.
-#[test]
-#[should_panic(expected = "known issue")]
-fn a_payslip_counts_though_no_receipt_of_the_first_history_is_left() {
-    let dir = tempfile::tempdir().unwrap();
-    let books = started(dir.path(), 3);
-    let first = page(1, 0.into(), &[1]).remove(0).receipt.receipt;
-    let restored = Receipt { history: Id([5; 16]), ..first };
-    let restored = SignedReceipt::sign(&Identity::from_seed([1; 32]), restored);
-    read(&books, 0.into(), &[restored.into()]).unwrap();
-    books.adopt(POST, Prices::only(3)).unwrap();
-    assert!(books.recover(&payslip_of(3, 5, 1, None), None).unwrap());
-    let lost = payslip_of(2, 0, 1, None);
-    let accepted = Note { says: shardproof_protocol::Says::Accepted(Vec::new()), ..lost.clone() };
-    assert!(books.recover(&lost, Some(&accepted)).unwrap(), "known issue: it is not counted");
-}
-
 #[test]
 fn a_lost_receipt_has_the_price_of_its_time_and_not_of_its_number_or_its_payslip() {
     let dir = tempfile::tempdir().unwrap();
