@@ -117,6 +117,12 @@ impl Local {
         })
     }
 
+    /// Returns once every process is gone.
+    pub async fn stop(self) {
+        drop(self._keeper);
+        drop(once_unshared(self.cluster).await);
+    }
+
     /// Starts the attacks that would not spare the clean jobs, and lets them take hold.
     pub async fn unleash(&self) -> Result<()> {
         let Options { workers, cluster, .. } = &self.options;
@@ -299,6 +305,17 @@ fn keep_workers_in_memory(dir: &Path) -> Result<TempDir> {
     Ok(folder)
 }
 
+/// A task that was aborted keeps its share for a while, and one that blocks until it is done.
+pub async fn once_unshared<T>(mut shared: Arc<T>) -> T {
+    loop {
+        match Arc::try_unwrap(shared) {
+            Ok(own) => return own,
+            Err(still) => shared = still,
+        }
+        sleep(Duration::from_millis(5)).await;
+    }
+}
+
 /// Keeps the fleet at its size. A convict's successor has its role, so liars do not run out.
 async fn replace_convicts(cluster: Arc<Cluster>, operator: Observer) {
     let mut seen = Vec::new();
@@ -313,4 +330,18 @@ async fn replace_convicts(cluster: Arc<Cluster>, operator: Observer) {
             }
         }
     }
+}
+
+#[cfg(test)]
+#[tokio::test]
+async fn what_an_aborted_task_still_holds_is_waited_for() {
+    use futures::poll;
+
+    let (shared, mut tasks) = (Arc::new(()), JoinSet::new());
+    let held = shared.clone();
+    tasks.spawn(async move { (std::future::pending::<()>().await, held) });
+    drop(tasks);
+    let mut own = std::pin::pin!(once_unshared(shared));
+    assert!(poll!(&mut own).is_pending());
+    own.await;
 }

@@ -44,7 +44,7 @@ use crate::workload::{Format, Workload};
 use accomplice::Accomplice;
 use arrivals::{Arrivals, ideal_latencies};
 use commands::Commands;
-use local::Local;
+use local::{Local, once_unshared};
 use meter::{Meter, Reading, Readings};
 use observer::Observer;
 use phase::{Measured, Phase, Planned, Rig};
@@ -62,7 +62,7 @@ pub use summary::Summary;
 /// So many circuits are warmed up at once.
 const WARMING: usize = 4;
 
-/// `dir` is an empty folder with an absolute path.
+/// `dir` is an empty folder with an absolute path. Once there is a report, no process uses it.
 #[shardproof_store::boxed(?Send)]
 pub async fn run(options: Options, binary: &Path, dir: &Path) -> Result<Report> {
     options.check()?;
@@ -162,6 +162,10 @@ pub async fn run(options: Options, binary: &Path, dir: &Path) -> Result<Report> 
     if options.linger {
         eprintln!("lingering until standard input ends");
         tokio::task::spawn_blocking(|| std::io::stdin().lines().count()).await?;
+    }
+    let local = once_unshared(rig).await.local;
+    if let Some(local) = local {
+        local.stop().await;
     }
     Ok(report)
 }
