@@ -149,8 +149,11 @@ pub async fn run(options: Options, binary: &Path, dir: &Path) -> Result<Report> 
         report.errors.extend(local.casualties(&report.convicted));
         report.settle_blame(&read_logs(&local.cluster.logs())?);
     }
-    if let Some((reel, costs)) = options.reel.as_ref().zip(costs) {
-        report.taped = Some(Figures::new(reel, options, &report, costs, dir)?);
+    match (&options.reel, costs) {
+        (Some(reel), Some(costs)) => {
+            report.taped = Some(Figures::new(reel, options, &report, costs, dir)?);
+        }
+        (_, costs) => report.costs = costs.map(|(_, costs)| costs),
     }
     if options.check_local {
         let machine = OneMachine::new(binary, dir);
@@ -219,7 +222,7 @@ struct Timings {
     capacity: Option<f64>,
     rate: Option<f64>,
     timed: Measured,
-    /// Of the timed jobs, if a tape was played.
+    /// Of the timed jobs, if a tape was played, or they came at a rate to etcd and Garage.
     costs: Option<Costs>,
 }
 
@@ -273,7 +276,9 @@ async fn time(rig: &Arc<Rig>, roster: &Roster) -> Result<Timings> {
     let jobs: Vec<_> = options.senders().iter().enumerate().filter_map(plan).collect();
     ensure!(!jobs.is_empty(), "no job falls to this part; raise --jobs");
     let timed = rig.run(Phase { name: "job", jobs, is_timed: true, arrivals, strike_within });
-    let Some(local) = rig.local.as_ref().filter(|_| options.plays_tape()) else {
+    let loads_stores = |local: &Local| rate.is_some() && local.cluster.stores.is_some();
+    let Some(local) = rig.local.as_ref().filter(|it| options.plays_tape() || loads_stores(it))
+    else {
         return Ok(Timings { clean, capacity, rate, timed: timed.await?, costs: None });
     };
     let mut ledger = Ledger::open(local.cluster.clone(), rig.operator.clone()).await;

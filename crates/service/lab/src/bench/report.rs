@@ -13,7 +13,7 @@ use super::network::Network;
 use super::options::Scenario;
 use super::outages::{self, Cost, Pause};
 use super::summary::TARGET_S;
-use super::taped::Figures;
+use super::taped::{Costs, Figures};
 use crate::rogue::Record;
 use crate::tenant::Proved;
 
@@ -108,6 +108,9 @@ pub struct Report {
     pub errors: Vec<String>,
     #[serde(skip_deserializing, skip_serializing_if = "Option::is_none")]
     pub taped: Option<Figures>,
+    /// With real workers. A tape's are among its figures.
+    #[serde(skip_deserializing, skip_serializing_if = "Option::is_none")]
+    pub costs: Option<Costs>,
     pub each_job: Vec<Job>,
 }
 
@@ -393,6 +396,7 @@ impl fmt::Display for Report {
         {
             row("coordinator", format!("{cpu:.2} µs a gate, peak {peak:.0} MiB"))?;
         }
+        self.costs.iter().flat_map(Costs::rows).try_for_each(|(name, text)| row(name, text))?;
         row(
             "a clean job",
             format!(

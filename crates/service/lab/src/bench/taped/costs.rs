@@ -42,6 +42,26 @@ pub struct Costs {
     pub disk_wait_share: f64,
 }
 
+impl Costs {
+    /// For a report.
+    pub fn rows(&self) -> [(&'static str, String); 6] {
+        let list = |parts: &Sums, digits: usize| {
+            Vec::from_iter(parts.iter().map(|(name, value)| format!("{name} {value:.digits$}")))
+                .join(", ")
+        };
+        let all = |parts: &Sums| format!("{:.1}: {}", parts.values().sum::<f64>(), list(parts, 1));
+        let (disk, waited) = (list(&self.disk_written_mb, 1), self.disk_wait_share * 100.0);
+        [
+            ("CPU ms", list(&self.cpu_ms, 0)),
+            ("core ms", all(&self.core_ms)),
+            ("bucket", format!("{}; {:.1} MB", all(&self.bucket_requests), self.bucket_written_mb)),
+            ("requests", format!("{:.0}, with {:.1} hedges", self.requests, self.hedges)),
+            ("disk MB", format!("{disk}; waited for {waited:.0}% of the time")),
+            ("peak MiB", list(&self.peak_mib, 0)),
+        ]
+    }
+}
+
 /// Keeps the accounts from its opening on.
 pub struct Ledger {
     cluster: Arc<Cluster>,

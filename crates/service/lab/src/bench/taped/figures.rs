@@ -134,13 +134,6 @@ impl Figures {
         let ms = |[median, rare]: [f64; 2]| {
             format!("median {:.1} ms, 99% {:.0} ms", median * 1e3, rare * 1e3)
         };
-        let list = |parts: &BTreeMap<String, f64>, digits: usize| {
-            Vec::from_iter(parts.iter().map(|(name, value)| format!("{name} {value:.digits$}")))
-                .join(", ")
-        };
-        let all = |parts: &BTreeMap<String, f64>| {
-            format!("{:.1}: {}", parts.values().sum::<f64>(), list(parts, 1))
-        };
 
         let offered =
             report.offered_jobs_per_s.map(|it| format!(" of {it} offered")).unwrap_or_default();
@@ -158,19 +151,7 @@ impl Figures {
         report.target_rows().into_iter().try_for_each(|(name, text)| row(name, text))?;
         row("upload", seconds(self.upload_s))?;
         row("between", ms(phases.between_barriers))?;
-        row("CPU ms", list(&costs.cpu_ms, 0))?;
-        row("core ms", all(&costs.core_ms))?;
-        row(
-            "bucket",
-            format!("{}; {:.1} MB", all(&costs.bucket_requests), costs.bucket_written_mb),
-        )?;
-        row("requests", format!("{:.0}, with {:.1} hedges", costs.requests, costs.hedges))?;
-        let waited = costs.disk_wait_share * 100.0;
-        row(
-            "disk MB",
-            format!("{}; waited for {waited:.0}% of the time", list(&costs.disk_written_mb, 1)),
-        )?;
-        row("peak MiB", list(&costs.peak_mib, 0))?;
+        costs.rows().into_iter().try_for_each(|(name, text)| row(name, text))?;
         let count = |list: &Option<Vec<_>>| list.as_ref().map_or(0, Vec::len);
         let (liars, spoilers, convicts) =
             (count(&report.liars), count(&report.spoilers), report.convicted.len());
