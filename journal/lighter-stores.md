@@ -39,6 +39,13 @@ A dead node [also stopped all deletion](bugs/garage-keeps-blocks-while-a-node-is
 | No second message for a block's reference | A sixth of the messages, by count | Not built. It is how a slow third node learns to fetch the block. |
 | Unsigned bodies | 1% | Not built. Nothing else checks a PUT on its way. |
 
+## Marks
+
+A busy leader archives at each tick, and each shelf asked for a mark, though nobody waits for a shelf. A shelf now shares the next mark that a caller asks for, if one has asked in the last 250 ms. With no callers it has its own at once.
+In virtual time, twenty callers with a shelf between each two take 21 marks.
+
+Marks could be spaced further, but each acknowledgement and each proof waits for one.
+
 ## etcd
 
 A small job cost it 75 ms, at 8 a second with taped workers. It was 72 with `GOGC=400`, at twice the memory, and 74 with a second between its backend's commits. That is one run each, through a stall of the disk. Both settings stay.
