@@ -42,9 +42,23 @@ A dead node [also stopped all deletion](bugs/garage-keeps-blocks-while-a-node-is
 ## Marks
 
 A busy leader archives at each tick, and each shelf asked for a mark, though nobody waits for a shelf. A shelf now shares the next mark that a caller asks for, if one has asked in the last 250 ms. With no callers it has its own at once.
-In virtual time, twenty callers with a shelf between each two take 21 marks.
+At 3 small jobs a second with taped workers, in two pairs of runs, a job made 9.2 PUTs for 9.8, and cost Garage 111 and 129 ms for 119 and 135. With full-size jobs and slow marks, it made 13.6 either way, since those marks were spaced already.
 
 Marks could be spaced further, but each acknowledgement and each proof waits for one.
+
+## Together
+
+These are single runs, side by side. The first is of 60 full-size jobs with taped workers, at 2.5 a second. The second is of 100 small ones with real workers, at 5 a second. All proofs verified, and no run kept up.
+
+| a job | full size: 97384387 | now | small: 507f417b | now |
+|---|---:|---:|---:|---:|
+| CPU in Garage, ms | 278 | **230** | 102 | **63** |
+| In etcd | 136 | 130 | 63 | 58 |
+| In coordinators | 400 | 394 | 124 | 92 |
+| PUTs; all requests | 13.6; 25.5 | 13.6; 25.0 | 7.4; 17.5 | 4.8; 10.5 |
+
+**Seven PUTs cannot be had in this format.** A full-size job's pack, manifest, proof and three archived records are eleven before any mark, since all but the pack have two copies.
+**Thirty jobs a second were not run,** for want of a quiet machine. At [650 ms a job](where-the-time-goes.md#one-cell-without-outages) they need 19.5 of the coordinators' 24 cores, and more than two of them have. So we expect the coordinators to be the limit before the stores.
 
 ## etcd
 
