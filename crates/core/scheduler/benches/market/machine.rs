@@ -1,5 +1,7 @@
 //! A worker, as the lab's scale model has it: two lanes that share one processor.
 
+use std::collections::BTreeSet;
+
 use foldhash::fast::FixedState;
 use shardproof_accountable::{Address, Id};
 use shardproof_digest::Digest;
@@ -26,6 +28,8 @@ pub struct Task {
 pub struct Machine {
     pub address: Address,
     pub speed: f64,
+    /// By its host, for each unit of time that it gets.
+    pub withheld: f64,
     pub round_trip: Time,
     pub link_bytes_per_s: u64,
     /// Workers with the same number share it.
@@ -40,6 +44,9 @@ pub struct Machine {
     pub fetches: usize,
     pub prefetch: Vec<Key>,
     pub warm: HashMap<Id, Vec<u32>>,
+    pub begun: HashMap<Id, Vec<Digest>>,
+    /// That of the leader whom it has joined.
+    pub term: u32,
     pub queue: Vec<Task>,
     /// For field work and for MSMs, each with its end.
     pub running: [Option<(Digest, Time)>; 2],
@@ -75,6 +82,29 @@ impl Machine {
         let start = self.link_free.max(now + self.round_trip);
         self.link_free = start + bytes * SECOND / self.link_bytes_per_s;
         self.link_free
+    }
+
+    pub fn release(&mut self, run: Id) {
+        self.warm.remove(&run);
+        self.begun.remove(&run);
+    }
+
+    pub fn has_in_hand(&self, request: Digest) -> bool {
+        let running = self.running.iter().flatten().map(|it| it.0);
+        running.chain(self.queue.iter().map(|it| it.request)).any(|it| it == request)
+    }
+
+    pub fn knows(&self, run: Id, request: Digest) -> bool {
+        self.has_in_hand(request) || self.begun.get(&run).is_some_and(|it| it.contains(&request))
+    }
+
+    /// The chunks and the requests that it names as it joins.
+    pub fn work_in_hand(&self) -> (Vec<(Id, u32)>, Vec<Digest>) {
+        let warm = self.warm.iter().flat_map(|(&run, all)| all.iter().map(move |&it| (run, it)));
+        let chunks =
+            BTreeSet::from_iter(warm.chain(self.queue.iter().map(|it| (it.run, it.chunk))));
+        let begun = self.begun.values().flatten().copied();
+        (Vec::from_iter(chunks), begun.chain(self.queue.iter().map(|it| it.request)).collect())
     }
 
     pub fn number(address: Address) -> usize {

@@ -67,12 +67,13 @@ fn print_trial(scene: Scene, tally: &Tally) {
         format!("{late} of {} ({median:.1} s)", all.len())
     };
     println!(
-        "{:14} over 10 s, with medians: {}; sha256 {}; spoiled {}; in the first 20 s {}",
+        "{:14} over 10 s, with medians: {}; sha256 {}; spoiled {}; in the first 20 s {}; {} over 6 s",
         scene.name,
         of(&|_| true),
         of(&|kind| kind.0 == 2),
         of(&|kind| kind.1),
         of(&|kind| kind.2 < half + 20 * SECOND),
+        tally.latencies.iter().filter(|&&it| it > 6 * SECOND).count(),
     );
     let each = |bytes: u64| bytes as f64 / 1e6 / tally.jobs as f64;
     let causes = Cause::ALL.map(|it| format!("{} {:.1}", it.name(), each(tally.ordered.keys(it))));

@@ -50,6 +50,9 @@ pub struct Cell {
 pub struct Trial {
     /// Of its hosts.
     pub tenths_with_ifma: usize,
+    /// What the average batch needs without IFMA, in ten barriers. Liars are then scaled with the
+    /// fleet. If absent, batches are those of the first trial, with twelve.
+    pub core_s: Option<f64>,
 }
 
 /// One whose barriers wait for no bucket.
@@ -67,6 +70,8 @@ pub enum Trouble {
     Hiccups(Time),
     /// The leader stands still for the last 5 s of the first half.
     Stall,
+    /// It is killed twice in the second half, and each time no work is assigned for 3 s.
+    Takeovers,
 }
 
 const LONE: Scene = Scene {
@@ -142,16 +147,43 @@ const TRIAL: Scene = Scene {
 };
 const QUARTER: Scene =
     Scene { name: "quarter-full", workers: 256, tenants: 16, rate: 3.75, ..TRIAL };
+/// The second trial on separate machines, as `journal/queues-after-a-stop.md` compares them.
+const STOPS: Scene = Scene {
+    name: "quarter-stops-50",
+    trial: batches(0, 50.0),
+    leader: leader(1.8, Trouble::Takeovers),
+    ..QUARTER
+};
+/// One of the whole target's three cells.
+const CELL_STOPS: Scene = Scene {
+    name: "trial-stops-42",
+    workers: 333,
+    tenants: 22,
+    rate: 5.0,
+    trial: batches(0, 42.0),
+    ..STOPS
+};
+
+impl Scene {
+    /// See [`Trial::core_s`].
+    pub fn core_s(self) -> Option<f64> {
+        self.trial?.core_s
+    }
+}
 
 const fn hosts(tenths_with_ifma: usize) -> Option<Trial> {
-    Some(Trial { tenths_with_ifma })
+    Some(Trial { tenths_with_ifma, core_s: None })
+}
+
+const fn batches(tenths_with_ifma: usize, core_s: f64) -> Option<Trial> {
+    Some(Trial { tenths_with_ifma, core_s: Some(core_s) })
 }
 
 const fn leader(slowness: f64, trouble: Trouble) -> Option<Leader> {
     Some(Leader { slowness, trouble })
 }
 
-pub const SCENES: [Scene; 44] = [
+pub const SCENES: [Scene; 52] = [
     LONE,
     BACKLOG,
     Scene { name: "faults-128", in_flight: 0, rate: 0.55, fault_gap: Some(4 * SECOND), ..BACKLOG },
@@ -201,6 +233,14 @@ pub const SCENES: [Scene; 44] = [
     Scene { name: "trial-ifma", trial: hosts(10), ..TRIAL },
     QUARTER,
     Scene { name: "quarter-light", rate: 1.5, length: 300 * SECOND, ..QUARTER },
+    STOPS,
+    Scene { name: "quarter-stops-half", tenants: 8, rate: 1.92, ..STOPS },
+    Scene { name: "quarter-stops-42", trial: batches(0, 42.0), ..STOPS },
+    Scene { name: "quarter-stops-36", trial: batches(0, 36.0), ..STOPS },
+    CELL_STOPS,
+    Scene { name: "trial-stops-36", trial: batches(0, 36.0), ..CELL_STOPS },
+    Scene { name: "trial-stops-mixed", trial: batches(5, 50.0), ..CELL_STOPS },
+    Scene { name: "trial-stops-ifma", trial: batches(10, 50.0), ..CELL_STOPS },
     TAPED,
     Scene { name: "taped-333", workers: 333, tenants: 22, rate: 5.0, ..TAPED },
     Scene { name: "taped-busy", rate: 25.0, ..TAPED },

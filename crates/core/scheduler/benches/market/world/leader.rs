@@ -25,10 +25,18 @@ pub struct Thread {
     load: (Time, [u64; 3]),
 }
 
+impl Thread {
+    /// It was killed.
+    pub fn forget(&mut self) {
+        (self.inbox, self.work) = Default::default();
+    }
+}
+
 impl World {
     /// Something has reached the leader.
     pub(super) fn hear(&mut self, call: impl FnOnce(&mut Self) + 'static) {
         match self.scene.leader {
+            Some(_) if !self.has_leader() => {}
             Some(_) => self.thread.inbox.push_back((self.now, Box::new(call))),
             None => call(self),
         }
@@ -49,7 +57,7 @@ impl World {
         let half = self.scene.length / 2;
         let is_stalled =
             leader.trouble == Trouble::Stall && (half - STALL..half).contains(&self.now);
-        if 1000 * self.now < self.thread.free_at || is_stalled {
+        if 1000 * self.now < self.thread.free_at || is_stalled || !self.has_leader() {
             return;
         }
         let orders = self.send_orders();

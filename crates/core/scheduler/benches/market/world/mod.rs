@@ -2,6 +2,7 @@
 
 mod cell;
 mod leader;
+mod takeover;
 mod target;
 mod trial;
 
@@ -19,7 +20,7 @@ use shardproof_scheduler::{
     Standing, Step, Time, Traffic, Tuning, Usage, Workload,
 };
 
-use self::{leader::Thread, target::Cut};
+use self::{leader::Thread, takeover::Inherited, target::Cut};
 use crate::{
     Scene,
     machine::{Machine, Task},
@@ -105,6 +106,7 @@ struct Job {
     attempt: u32,
     /// The chunks whose first step is false, with their liars.
     lies: BTreeMap<u32, Address>,
+    inherited: Option<Inherited>,
 }
 
 pub struct World {
@@ -126,6 +128,9 @@ pub struct World {
     tally: Tally,
     /// A trial's proofs that wait for their tenants' earlier ones, by batch.
     unpublished: BTreeMap<u64, Job>,
+    /// It is odd while nobody leads.
+    term: u32,
+    standing: Standing,
 }
 
 fn digest(of: u128, first: usize, second: u32) -> Digest {
@@ -152,9 +157,9 @@ impl Job {
             workload: &self.workload,
             slice_bytes: &self.slice_bytes,
             is_acknowledged: self.is_acknowledged,
-            is_resumed: false,
-            is_inherited: false,
-            signers: &[],
+            is_resumed: self.inherited.as_ref().is_some_and(|it| it.barrier == self.barrier),
+            is_inherited: self.inherited.is_some(),
+            signers: self.inherited.as_ref().map_or(&[], |it| &it.signers),
             attempt: self.attempt,
             question: Some(question).filter(|it| !it.wanted.is_empty()),
             set_aside: &NOBODY,
@@ -206,6 +211,8 @@ impl World {
             steps: if scene.cell.is_some() { &cell::STEPS } else { &STEPS },
             tally: Tally::default(),
             unpublished: BTreeMap::new(),
+            term: 0,
+            standing: Standing::default(),
         }
     }
 
@@ -307,18 +314,26 @@ impl World {
         let old = std::mem::replace(&mut self.machines[number], new);
         self.store.downloads.retain(|it| it.worker != old.address);
         self.tell(|it| it.leave(old.address));
+        self.standing.left.extend(self.has_leader().then_some(old.address));
         old
     }
 
     fn join(&mut self, number: usize) {
-        let worker = self.machines[number].address;
-        let threads = if self.scene.is_stacked { 1 } else { 2 };
         self.machines[number].speed *= if self.scene.is_stacked { STACKED_SPEED } else { 1.0 };
-        let mut keys = Vec::from_iter(self.machines[number].keys.keys().copied());
+        self.greet(number);
+        self.post(self.machines[number].address, Self::beat);
+    }
+
+    fn greet(&mut self, number: usize) {
+        let machine = &mut self.machines[number];
+        machine.term = self.term;
+        let (worker, (chunks, begun)) = (machine.address, machine.work_in_hand());
+        let threads = if self.scene.is_stacked { 1 } else { 2 };
+        let mut keys = Vec::from_iter(machine.keys.iter().filter(|it| *it.1).map(|it| *it.0));
         keys.sort_unstable();
-        let newcomer = Newcomer { threads, cache_bytes: 16 << 30, keys, chunks: Vec::new() };
+        let newcomer = Newcomer { threads, cache_bytes: 16 << 30, keys, chunks };
         self.tell(|it| it.join(worker, newcomer)).expect("there is room");
-        self.post(worker, Self::beat);
+        self.scheduler.has_begun(worker, begun);
     }
 
     fn beat(&mut self, number: usize) {
@@ -385,7 +400,7 @@ impl World {
             (time, Step { estimate: 2 * time, is_heavy, reads_all_keys: is_heavy })
         };
         let (times, steps) = match cut {
-            _ if self.scene.trial.is_some() => trial::steps(circuit),
+            _ if let Some(trial) = self.scene.trial => trial::steps(trial, circuit),
             Some(cut) => cut.steps(),
             None => self.steps.iter().map(step).unzip(),
         };
@@ -393,7 +408,11 @@ impl World {
         let job = Job {
             workload: Workload { job: name, keys, chunk_rows, steps },
             times,
-            rebuilding: cut.map_or(REBUILDING, |cut| cut.scaled(2 * REBUILDING)),
+            rebuilding: match cut {
+                _ if self.scene.core_s().is_some() => 2 * REBUILDING,
+                Some(cut) => cut.scaled(2 * REBUILDING),
+                None => REBUILDING,
+            },
             is_acknowledged: true,
             slice_bytes: vec![if self.scene.is_stacked { SLICE_BYTES } else { 1 << 17 }; chunks],
             due: self.now,
@@ -407,6 +426,7 @@ impl World {
             circuit,
             attempt: 1,
             lies: BTreeMap::new(),
+            inherited: None,
         };
         self.jobs.insert(run, job);
         cut.into_iter().for_each(|cut| self.upload(run, cut));
@@ -453,7 +473,9 @@ impl World {
             let error = job.expected.map(|end| end.abs_diff(self.now) as f64 / time as f64);
             self.tally.jobs += 1;
             self.tally.errors.extend(error);
-            self.tell(|it| it.vouch_for(std::mem::take(&mut job.helpers)));
+            let vouched = self.tell(|it| it.vouch_for(std::mem::take(&mut job.helpers)));
+            self.standing.proven.extend(vouched.added);
+            self.standing.proofs += 1;
             if !is_patient {
                 self.publish(job);
             }
@@ -490,6 +512,12 @@ impl World {
                 self.post(worker, move |world, number| {
                     let (now, is_stacked) = (world.now, world.scene.is_stacked);
                     let machine = &mut world.machines[number];
+                    if machine.term > 0 && machine.knows(run, request) {
+                        if !machine.has_in_hand(request) {
+                            world.reply(number, request);
+                        }
+                        return;
+                    }
                     let mut ready = now;
                     if is_stacked && !machine.warm.get(&run).is_some_and(|it| it.contains(&chunk)) {
                         ready = machine.download(now, SLICE_BYTES);
@@ -522,7 +550,7 @@ impl World {
                 }
             }),
             Command::Release { worker, run } => {
-                self.machines[Machine::number(worker)].warm.remove(&run);
+                self.machines[Machine::number(worker)].release(run);
             }
             Command::Prefetch { worker, keys } => self.post(worker, move |world, number| {
                 world.machines[number].prefetch.extend(keys);
@@ -585,6 +613,15 @@ impl World {
         self.at(self.now + TICK, Self::deliver);
     }
 
+    fn reply(&mut self, number: usize, request: Digest) {
+        let Machine { address, straggles_until, round_trip, .. } = self.machines[number];
+        let delay = round_trip / 2 + Time::from(self.now < straggles_until) * cell::STRAGGLE;
+        let delay = delay + self.lag() + self.hiccup();
+        self.on(address, self.now + delay, move |world, _| {
+            world.hear(move |world| world.answered(address, request))
+        });
+    }
+
     /// Ends what is done, and begins what can be begun.
     fn work(&mut self, number: usize) {
         let (now, worker) = (self.now, self.machines[number].address);
@@ -592,16 +629,12 @@ impl World {
         for lane in 0..2 {
             let done = self.machines[number].running[lane].take_if(|(_, end)| *end <= now);
             if let Some((request, _)) = done {
-                let Machine { straggles_until, round_trip, .. } = self.machines[number];
-                let delay = round_trip / 2 + Time::from(now < straggles_until) * cell::STRAGGLE;
-                let delay = delay + self.lag() + self.hiccup();
-                self.on(worker, now + delay, move |world, _| {
-                    world.hear(move |world| world.answered(worker, request))
-                });
+                self.reply(number, request);
             }
-            let crowding = self.crowding();
-            let Machine { queue, running, warm, speed, keys, msm_priority, round_trip, .. } =
-                &mut self.machines[number];
+            let crowding = self.crowding() * (1.0 + self.machines[number].withheld);
+            let Machine {
+                queue, running, warm, begun, speed, keys, msm_priority, round_trip, ..
+            } = &mut self.machines[number];
             let fits = |it: &Task| {
                 usize::from(it.is_heavy) == lane
                     && running[lane].is_none()
@@ -610,13 +643,15 @@ impl World {
             };
             let Some(next) = queue.iter().position(fits) else { continue };
             let Task { request, run, chunk, usual, rebuilding, priority, .. } = queue.remove(next);
+            begun.entry(run).or_default().push(request);
             let warm = warm.entry(run).or_default();
             let usual = usual + if warm.contains(&chunk) { 0 } else { rebuilding };
             warm.push(chunk);
             let took = (usual as f64 * self.rng.random_range(0.9..1.2) * crowding / *speed) as Time;
             let mut end = now + took;
-            // Runs are taken to be of different tenants. Older scenes' workers pause no MSM.
-            let holds_msm = lane == 0 && priority <= *msm_priority && self.scene.leader.is_some();
+            // Older scenes' workers pause an MSM only for an earlier turn, and the oldest for none.
+            let gives_way = priority <= *msm_priority || self.scene.core_s().is_some();
+            let holds_msm = lane == 0 && gives_way && self.scene.leader.is_some();
             *msm_priority = if lane == 1 { priority } else { *msm_priority };
             if let Some((_, other)) = running[1].as_mut().filter(|_| holds_msm) {
                 *other += took;

@@ -84,12 +84,16 @@ impl World {
         };
         let time = (usual * self.traffic.random_range(0.6..1.7)) as Time;
         let job = self.jobs.get_mut(&run).expect("it is new");
-        let chunks = std::mem::take(&mut job.wanted).len() as u64;
+        let (chunks, term) = (job.signers.len() as u64, self.term);
+        job.wanted.clear();
         job.slice_bytes.fill(0);
         job.is_acknowledged = false;
         for chunk in 0..chunks {
             let pack = 1 + chunk * 10 / chunks;
             self.at(self.now + time * (9 + pack) / 20, move |world| {
+                if world.term != term || !world.has_leader() {
+                    return;
+                }
                 let job = world.jobs.get_mut(&run).expect("it awaits this slice");
                 job.slice_bytes[chunk as usize] = SLICES_BYTES / chunks;
                 job.wanted.insert(chunk as u32);

@@ -25,6 +25,15 @@ const BETWEEN_LIARS: Time = 30 * SECOND;
 /// From a failed proof until its next attempt.
 const BLAME: Time = 500 * MILLISECOND;
 
+/// The core-seconds of a batch of each circuit in ten barriers, as `journal/workers-cpu.md` has them.
+const TEN_STEPS: [[f64; 10]; 3] = [
+    [9.2, 1.06, 0.54, 0.6, 1.25, 1.35, 0.3, 0.15, 0.1, 7.0],
+    [8.4, 1.33, 0.57, 0.5, 1.05, 1.2, 0.25, 0.13, 0.1, 6.3],
+    [10.3, 3.65, 1.85, 2.1, 3.9, 4.25, 0.95, 0.5, 0.3, 24.1],
+];
+/// Their sum, for the average batch.
+const TEN_STEPS_CORE_S: f64 = 24.2;
+
 pub struct Circuit {
     /// Circuits with as many, rounded up to a power of two, have the same bases.
     chunks: u32,
@@ -52,16 +61,24 @@ pub fn keys(circuit: usize) -> Arc<[Vec<Key>]> {
 }
 
 /// With their usual times.
-pub fn steps(circuit: usize) -> (Vec<Time>, Vec<Step>) {
-    let step = |(barrier, ms): (usize, Time)| {
-        let is_heavy = barrier % LATER_STEPS.len() == 0;
+pub fn steps(trial: Trial, circuit: usize) -> (Vec<Time>, Vec<Step>) {
+    let Circuit { chunks, wires_ms, .. } = CIRCUITS[circuit];
+    let all_ms = match trial.core_s {
+        Some(core_s) => Vec::from(
+            TEN_STEPS[circuit]
+                .map(|it| (1e3 * it * core_s / TEN_STEPS_CORE_S / f64::from(chunks)) as Time),
+        ),
+        None => [wires_ms].into_iter().chain(LATER_STEPS).collect(),
+    };
+    let step = |(barrier, &ms): (usize, &Time)| {
+        let is_heavy = barrier % (all_ms.len() - 1) == 0;
         let estimate = MILLISECOND * if is_heavy { ESTIMATES[barrier.min(1)] } else { ms };
         (
             ms * MILLISECOND,
             Step { estimate, is_heavy, reads_all_keys: is_heavy || barrier == HELPER },
         )
     };
-    [CIRCUITS[circuit].wires_ms].into_iter().chain(LATER_STEPS).enumerate().map(step).unzip()
+    all_ms.iter().enumerate().map(step).unzip()
 }
 
 impl Trial {
@@ -79,9 +96,26 @@ impl World {
             world.circuits.iter().for_each(|keys| world.scheduler.expect(keys))
         });
         self.at(self.scene.length / 2 + SPELL / 3, Self::begin_spell);
-        self.at(self.scene.length / 2, |world| {
-            world.keep_picking(BETWEEN_LIARS, |world, number| world.machines[number].lies = true)
+        let fleet = self.scene.core_s().map_or(1000, |_| self.scene.workers);
+        self.at(self.scene.length / 2, move |world| {
+            let gap = BETWEEN_LIARS * 1000 / fleet as Time;
+            world.keep_picking(gap, |world, number| world.machines[number].lies = true)
         });
+        self.plan_takeovers();
+        if self.scene.core_s().is_some() {
+            self.at(self.scene.length / 2, Self::withhold_time);
+        }
+    }
+
+    /// One host in sixteen is short of a quarter of its time, and one in four of a twentieth. That
+    /// changes every second.
+    fn withhold_time(&mut self) {
+        for host in self.machines.chunks_mut(8) {
+            let usual = [0.33, 0.05, 0.05, 0.05, 0.05].get(host[0].link * 5 % 16).unwrap_or(&0.01);
+            let withheld = -usual * self.traffic.random::<f64>().ln();
+            host.iter_mut().for_each(|it| it.withheld = withheld);
+        }
+        self.at(self.now + SECOND, Self::withhold_time);
     }
 
     /// The benchmark's stragglers all change at the same moments.
@@ -126,6 +160,7 @@ impl World {
 
     fn rewind(&mut self, run: Id, chunks: impl Iterator<Item = u32>) {
         let job = self.jobs.get_mut(&run).expect("it is live");
+        job.inherited = None;
         if job.barrier > 0 {
             job.wanted.clear();
             (job.barrier, job.attempt, job.opened) = (0, job.attempt + 1, self.now);
