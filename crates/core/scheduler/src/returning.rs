@@ -61,20 +61,22 @@ impl Scheduler {
         {
             false
         } else if run.barrier > 0 {
-            self.awaits(run.homes.iter().flatten())
+            // A chunk whose reply was back before the run was first read has no home yet.
+            let answered = run.homes.iter().filter(|home| home.is_none()).count();
+            self.awaits(run.homes.iter().flatten(), answered as u64)
         } else if !run.signers.is_empty() {
-            self.awaits(run.signers.iter())
+            self.awaits(run.signers.iter(), 0)
         } else {
-            *awaits_all.get_or_insert_with(|| self.awaits(self.fleet.standing.proven.keys()))
+            *awaits_all.get_or_insert_with(|| self.awaits(self.fleet.standing.proven.keys(), 0))
                 && !self.is_all_begun(id)
         }
     }
 
     /// The more of them are missing, the more work would be repeated, and the longer it waits for the next.
-    fn awaits<'a>(&self, holders: impl Iterator<Item = &'a Address>) -> bool {
+    fn awaits<'a>(&self, holders: impl Iterator<Item = &'a Address>, others_back: u64) -> bool {
         let fleet = &self.fleet;
         let Some(first) = fleet.first_arrival() else { return true };
-        let (mut all, mut missing, mut latest) = (0, 0, first);
+        let (mut all, mut missing, mut latest) = (others_back, 0, first);
         for holder in holders.filter(|it| fleet.is_expected(it)) {
             all += 1;
             match fleet.workers.get(holder).or_else(|| fleet.gone.get(holder)) {
