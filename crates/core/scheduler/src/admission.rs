@@ -15,8 +15,8 @@ use shardproof_accountable::Id;
 use crate::{
     Command, Scheduler, Time,
     fleet_stats::Capacity,
-    queue::LINE,
     runs::Run,
+    tenant::{Backlog, Head, LINE},
     tuning::{
         CHUNKS_A_TENANT, CHUNKS_A_WORKER, EARLY_RUNS, HIGH_WATER, IDLE_SHARE, LONGEST_REQUEST,
         LOW_WATER, MISS, MOST_CHUNKS, ROWS_A_THREAD, RUNS_A_TENANT,
@@ -36,22 +36,6 @@ pub struct Admission {
     has_changed: bool,
     /// How many jobs the leader can advance at once, if it has lately been the limit.
     window: Option<usize>,
-}
-
-/// One tenant's runs, by their batches.
-#[derive(Default)]
-pub struct Backlog {
-    admitted: BTreeSet<(u64, Id)>,
-    /// Jobs, and uploads.
-    waiting: [BTreeSet<(u64, Id)>; 2],
-    heads: [Option<Head>; 2],
-}
-
-#[derive(Clone, Copy)]
-struct Head {
-    /// 1 if it is its tenant's lowest batch, and 2 more for an upload.
-    kind: usize,
-    place: (u64, Id),
 }
 
 /// What admitted runs ask of the fleet. Uploads count only by their work, as they may stall.
@@ -96,13 +80,6 @@ impl Admission {
     /// Whether several jobs are under way.
     pub fn is_shared(&self) -> bool {
         self.total.jobs > 1
-    }
-}
-
-impl Backlog {
-    /// The lowest that waits.
-    pub fn next_job(&self) -> Option<Id> {
-        self.waiting[0].first().map(|(_, id)| *id)
     }
 }
 

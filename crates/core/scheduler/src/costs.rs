@@ -10,7 +10,7 @@ use shardproof_accountable::{Address, Id};
 use crate::{
     Key, SECOND, Scheduler, Time,
     fleet::Fleet,
-    runs::Run,
+    runs::{Cost, Run},
     table::Table,
     tuning::{HALVING_TRIP, JITTER, REBUILDING, USUAL_LINK},
     worker::{Owed, Worker},
@@ -23,14 +23,6 @@ pub struct Votes {
     /// How many have been cast since the last count.
     uncounted: usize,
     median: Option<Time>,
-}
-
-/// The time that the usual worker needs for a step, with everything at hand.
-#[derive(Clone, Copy)]
-pub struct Cost {
-    pub usual: Time,
-    /// False while `usual` is only the plan's estimate.
-    pub is_timed: bool,
 }
 
 /// In place of a barrier's number: the votes on what rebuilding a chunk costs.

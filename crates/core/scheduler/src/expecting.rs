@@ -70,7 +70,8 @@ impl Scheduler {
     fn time_alone(&self, run: &Run, costs: &[Time]) -> Time {
         let fleet_stats = &self.fleet.fleet_stats;
         let height = (run.homes.len() as f64 / fleet_stats.whole().speed).max(1.0);
-        let (height, reach) = run.layout.as_ref().map_or((height, 0), |it| it.height_and_reach());
+        let (height, reach) =
+            run.layout.as_ref().map_or((height, 0), |it| (it.shares.height, it.shares.reach));
         let chunk = run.left(costs.iter().copied()) / run.homes.len() as Time;
         let barriers = (costs.len() - run.barrier) as Time;
         (height * chunk as f64) as Time + barriers * (reach + self.pace.gap)

@@ -21,13 +21,6 @@ const PATIENCE: Time = 10 * SECOND;
 /// or one that has had no answer at all, whose inputs are more likely slow to come.
 const PATIENCE_AT_FIRST: Time = 60 * SECOND;
 
-/// For how long a run has been held.
-#[derive(Default)]
-pub(crate) struct Hold {
-    sum: Time,
-    counted_at: Time,
-}
-
 impl Scheduler {
     pub(crate) fn review_hold(&mut self, id: Id) {
         let run = &self.runs[&id];

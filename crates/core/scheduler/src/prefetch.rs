@@ -26,7 +26,7 @@ use crate::{
         CUTS, DOWNLOADS, FOR_COPIES, LULL, MOST_STOCK, ORDER_BYTES, ORDER_DOUBLINGS, ORDER_KEYS,
         ORDER_TIMEOUT, PREFETCH_PERIOD, RETENTION, SMALL_POOL,
     },
-    worker::{Owed, Worker},
+    worker::{Owed, Prefetch, Worker},
 };
 
 /// The pool for a run of so many chunks has all workers.
@@ -47,26 +47,12 @@ pub struct Cut {
     pub votes: BTreeMap<(usize, Time), Votes>,
 }
 
-/// One worker's downloads.
-#[derive(Default)]
-pub struct Prefetch {
-    /// The cut and chunks of its last order, and when that is given up.
-    order: Option<(Digest, Vec<u32>, Time)>,
-    is_downloading: bool,
-}
-
 /// The cuts in use, which take turns, and the workers who have orders.
 #[derive(Default)]
 pub struct Rota {
     pub cuts: VecDeque<Digest>,
     ordered: Vec<Address>,
     pub next: Time,
-}
-
-impl Prefetch {
-    pub fn has_order(&self) -> bool {
-        self.order.is_some()
-    }
 }
 
 impl Cut {

@@ -15,36 +15,17 @@ use alloc::{
 
 use crate::{
     Scheduler, Time,
-    queue::{LINE, Turn},
+    tenant::{LINE, Service, Turn},
     tuning::{RUSH, RUSH_SHARE, SHARE_PERIOD},
 };
-
-/// What the operator has promised a tenant. The default is a patient tenant's.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub struct Service {
-    /// The part of the fleet that is reserved for it.
-    pub share: f64,
-    /// How long its jobs should take.
-    pub target: Option<Time>,
-}
-
-/// One tenant's.
-#[derive(Default)]
-pub struct Claim {
-    pub service: Service,
-    /// The supply at which its share will have paid for all its reserved turns.
-    paid_at: Time,
-    /// The latest of those.
-    due: Time,
-}
 
 #[derive(Default)]
 pub struct Reserve {
     /// In the time of the usual worker.
     pub supply: Time,
-    /// As [`Claim::paid_at`], for all tenants together.
+    /// As a claim's `paid_at`, for all tenants together.
     paid_at: Time,
-    /// The tenants who have a share and a run in the line, by [`Claim::paid_at`].
+    /// The tenants who have a share and a run in the line, by their claims' `paid_at`.
     claims: BTreeSet<(Time, usize)>,
 }
 

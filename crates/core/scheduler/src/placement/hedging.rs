@@ -13,31 +13,9 @@ use super::offers::Offer;
 use crate::{
     Scheduler, Time,
     runs::{Reason, Run},
-    tuning::{
-        FREE_HEDGES, FRUITLESS_OFFERS, JITTER, MOST_PLACED, MOST_SLACK, PATIENCE_A_HEDGE,
-        REQUESTS_A_HEDGE,
-    },
+    tuning::{FREE_HEDGES, FRUITLESS_OFFERS, JITTER, MOST_PLACED, PATIENCE_A_HEDGE},
     worker::{Owed, Worker},
 };
-
-/// One tenant's hedges that its first requests have yet to pay for, counted in those requests.
-#[derive(Default)]
-pub struct Budget(u64);
-
-impl Budget {
-    pub fn earn(&mut self) {
-        self.0 = self.0.saturating_sub(1);
-    }
-
-    fn spend(&mut self) {
-        let most = FREE_HEDGES + MOST_SLACK / PATIENCE_A_HEDGE;
-        self.0 = (self.0 + REQUESTS_A_HEDGE).min(most * REQUESTS_A_HEDGE);
-    }
-
-    fn unpaid(&self) -> u64 {
-        self.0 / REQUESTS_A_HEDGE
-    }
-}
 
 impl Scheduler {
     /// How long after its deadline a request of this run may be hedged.

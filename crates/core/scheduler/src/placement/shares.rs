@@ -9,7 +9,7 @@ use core::{cmp::Reverse, ops::RangeInclusive};
 
 use shardproof_accountable::Address;
 
-use crate::{SECOND, Time, runs::Run, tuning::JITTER, worker::Worker};
+use crate::{SECOND, Time, layout::Shares, runs::Run, tuning::JITTER, worker::Worker};
 
 /// For [`Tuning::spread`](crate::Tuning::spread): more than any difference between workers.
 const SPREADING_TOLL: Time = 3600 * SECOND;
@@ -38,19 +38,6 @@ pub struct Job {
     crowding: f64,
     /// What a chunk costs once more if it moves.
     rebuilding: Time,
-}
-
-/// What the quotas promise.
-#[derive(Clone, Copy, Default)]
-pub struct Shares {
-    /// The longest round trip of a worker with a share.
-    pub reach: Time,
-    /// The most work of one, in chunks on the usual worker.
-    pub height: f64,
-    /// The latest [finish](Job::finish) of one.
-    pub level: Time,
-    /// Of the barriers that were left.
-    pub duration: Time,
 }
 
 impl Job {

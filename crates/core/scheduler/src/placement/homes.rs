@@ -16,10 +16,11 @@ use shardproof_accountable::{Address, Id};
 
 use super::{
     matching::Matching,
-    shares::{Job, Lane, Shares},
+    shares::{Job, Lane},
 };
 use crate::{
     SECOND, Scheduler, Time,
+    layout::Layout,
     runs::Run,
     tuning::{CROWDING, DRAWN, FORGIVEN_ARREARS, HOLDERS, SMALL_POOL},
     worker::Worker,
@@ -31,33 +32,6 @@ const CHUNKS_PER_TRIAL: usize = 16;
 const TRIAL_PATIENCE: Time = 10 * SECOND;
 /// A run whose upload has stalled for so long no longer counts as load.
 const DORMANT: Time = 2 * SECOND;
-
-/// What the choice of homes expects of the run.
-#[derive(Default)]
-pub struct Layout {
-    pub(super) shares: Shares,
-    /// Of one attempt.
-    pub duration: Time,
-    /// The attempt and the barrier at which the homes were last chosen or rebalanced.
-    pub(super) reviewed: (u32, usize),
-    /// Strangers who were given no chunk do the first step of one, which earns them pay and proves them.
-    trials: BTreeMap<u32, Address>,
-}
-
-impl Layout {
-    pub fn trial(&self, chunk: u32, run: &Run) -> Option<Address> {
-        self.trials.get(&chunk).copied().filter(|_| run.barrier == 0 && run.attempt == 1)
-    }
-
-    /// See [`Shares`].
-    pub fn height_and_reach(&self) -> (f64, Time) {
-        (self.shares.height, self.shares.reach)
-    }
-
-    pub fn tries(&self, chunk: u32, worker: Option<Address>) -> bool {
-        worker.is_some() && self.trials.get(&chunk) == worker.as_ref()
-    }
-}
 
 impl Scheduler {
     pub(super) fn lay_out(&mut self, id: Id) {
