@@ -69,24 +69,33 @@ impl Run {
 
     /// Takes the reply to one of those.
     pub fn recollected(&mut self, reply: Reply) {
-        if let Some(lost) = self.recollection.0.get_mut(&(reply.worker(), reply.request())) {
-            let barrier = lost.barrier;
-            lost.held = Some(reply);
-            if self.barrier.as_ref().is_some_and(|open| open.combiner.barrier() == barrier) {
-                self.take_recollected();
-            }
+        let (key, open) = ((reply.worker(), reply.request()), self.open_barrier());
+        let Some(mut lost) = self.recollection.0.remove(&key) else { return };
+        lost.held = Some(reply);
+        if open == Some(lost.barrier) {
+            self.take_lost(lost);
+        } else {
+            self.recollection.0.insert(key, lost);
         }
     }
 
     /// Gives the open barrier those that are held for it, and forgets those of earlier ones.
     pub(super) fn take_recollected(&mut self) {
-        let Some(open) = self.barrier.as_ref().map(|it| it.combiner.barrier()) else { return };
+        let Some(open) = self.open_barrier() else { return };
         let is_due = |it: &Lost| it.barrier < open || it.barrier == open && it.held.is_some();
         for (_, lost) in Vec::from_iter(self.recollection.0.extract_if(.., |_, it| is_due(it))) {
-            if let Some(reply) = lost.held {
-                let chunk = lost.request.place.chunk;
-                self.has_news |= self.replied(lost.barrier, chunk, reply, Rivals::default());
-            }
+            self.take_lost(lost);
         }
+    }
+
+    fn take_lost(&mut self, Lost { request, barrier, held, .. }: Lost) {
+        if let Some(reply) = held {
+            let is_taken = self.replied(barrier, request.place.chunk, reply, Rivals::default());
+            self.has_news |= is_taken;
+        }
+    }
+
+    fn open_barrier(&self) -> Option<usize> {
+        self.barrier.as_ref().map(|open| open.combiner.barrier())
     }
 }
