@@ -79,7 +79,7 @@ impl Host for OperatingSystem {
         let used = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
         CpuTime {
             used: Duration::try_from(used).unwrap_or_default() / *CORES as u32,
-            free: crate::making_way::free_time().map(|free| free / *CORES as u32),
+            free: crate::making_way::idle_time().map(|free| free / *CORES as u32),
         }
     }
 }

@@ -109,9 +109,10 @@ impl Machine {
     }
 }
 
-/// For how long in all the CPUs that this process may run on have been free.
-pub(crate) fn free_time() -> Option<Duration> {
-    Ticks::read().map(|ticks| Duration::from_secs_f64(ticks.free / TICKS_A_SECOND))
+/// For how long in all the CPUs that this process may run on have been idle. A neighbour of
+/// low priority counts as busy, since in another control group it gets its full share.
+pub(crate) fn idle_time() -> Option<Duration> {
+    Ticks::read().map(|ticks| Duration::from_secs_f64(ticks.idle / TICKS_A_SECOND))
 }
 
 /// Of one watch.
@@ -139,6 +140,8 @@ fn stalled_share() -> f64 {
 struct Ticks {
     /// With those of processes that have a low priority.
     free: f64,
+    /// Without those.
+    idle: f64,
     busy: f64,
     stolen: f64,
 }
@@ -153,6 +156,7 @@ impl Ticks {
     fn since(&self, before: &Self) -> Self {
         Self {
             free: self.free - before.free,
+            idle: self.idle - before.idle,
             busy: self.busy - before.busy,
             stolen: self.stolen - before.stolen,
         }
@@ -178,6 +182,7 @@ impl Ticks {
                 && cpu.parse().is_ok_and(is_allowed)
             {
                 sum.free += nice + idle + iowait;
+                sum.idle += idle + iowait;
                 sum.busy += user + nice + system + irq + softirq;
                 sum.stolen += steal;
             }
@@ -245,7 +250,10 @@ fn a_childs_time_counts_while_it_runs_and_afterwards() {
 fn only_the_allowed_cpus_count_and_a_neighbour_of_low_priority_leaves_them_free() {
     let stat = "cpu  9 9 9 9 9 9 9 9\ncpu0 1 0 0 0 0 0 0 0\ncpu1 2 10 0 20 0 0 0 7 0 0\ncpu2 4 0 0 0 0 0 0 0\n\
                 cpu12 8 0 0 0 40 0 0 0\nctxt 5";
-    assert_eq!(Ticks::of(stat, "1,10-12"), Some(Ticks { free: 70.0, busy: 20.0, stolen: 7.0 }));
+    assert_eq!(
+        Ticks::of(stat, "1,10-12"),
+        Some(Ticks { free: 70.0, idle: 60.0, busy: 20.0, stolen: 7.0 })
+    );
     assert_eq!(Ticks::of("cpu0 0 0 0 0 0 0 0 0", "0"), None);
 }
 
@@ -255,7 +263,7 @@ fn a_little_steal_beside_a_light_load_is_no_handicap_and_half_of_the_cores_is() 
     let speed = |cores: f64, busy: f64, stolen: f64| {
         let [free, busy, stolen] =
             [cores - busy - stolen, busy, stolen].map(|it| it * TICKS_A_SECOND);
-        let stolen = Ticks { free, busy, stolen }.stolen_share(1.0);
+        let stolen = Ticks { free, idle: free, busy, stolen }.stolen_share(1.0);
         Machine { room: cores, stolen, ..Machine::AMPLE }.speed(1.0)
     };
     assert!(speed(8.0, 1.0, 0.5) > 0.9 && speed(8.0, 1.2, 1.1) > 0.85);

@@ -21,7 +21,7 @@ use shardproof_store::{Metadata, Term};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
-pub(crate) use self::machine::{Machine, free_time};
+pub(crate) use self::machine::{Machine, idle_time};
 pub(crate) use self::rule::may_spread;
 use self::rule::{LATE, PATIENCE, Plight, Standby};
 pub use self::vitals::Vitals;
