@@ -8,7 +8,7 @@ use shardproof_coordinator::records::{Statement, key};
 use shardproof_coordinator::time::{SECOND, Time};
 use shardproof_coordinator::{Restore, host::OperatingSystem};
 use shardproof_protocol::{Id, Order, Request};
-use shardproof_store::{Archive, MARKS, REBUILT, Term, Write};
+use shardproof_store::{MARKS, REBUILT, Term, Write};
 use tokio::time::{Instant, sleep};
 
 use crate::bucket::Fate;
@@ -198,32 +198,4 @@ async fn many_callers_share_spaced_marks_and_a_lone_one_waits_only_for_its_own()
     let longest = join_all((0..2500).map(one_of_many)).await.into_iter().max().unwrap();
     let marks = marks(&site);
     assert!(marks <= 60 && longest <= 130, "{marks} marks in 5 s, and a wait of {longest} ms");
-}
-
-#[tokio::test(start_paused = true)]
-async fn the_archive_shares_the_callers_marks_and_has_its_own_when_there_are_none() {
-    let site = Site::new().await;
-    let term = marking_term(&site).await;
-    treat_marks(&site, Fate::Delayed(25));
-    let archive = Archive::of(term.clone());
-    let commit = async |key: String| term.commit(vec![Write::Put(key, Vec::new())]).await.unwrap();
-    let shelve = async |number: u64| {
-        let record = key::receipt(number);
-        commit(record.clone()).await;
-        let committed = Instant::now();
-        archive.put(&[(record.clone(), Vec::new())]).await.unwrap();
-        assert!(term.unmarked(record.clone()..=record).is_empty());
-        committed.elapsed().as_millis()
-    };
-    let call_and_shelve = async |number: u64| {
-        sleep(Duration::from_millis(200 * number)).await;
-        commit(number.to_string()).await;
-        term.await_mark().await.unwrap();
-        sleep(Duration::from_millis(50)).await;
-        shelve(number).await
-    };
-    marks(&site);
-    let longest = join_all((0..20).map(call_and_shelve)).await.into_iter().max().unwrap();
-    assert_eq!(marks(&site), 21);
-    assert!(longest <= 250 && shelve(20).await <= 26, "a wait of {longest} ms");
 }

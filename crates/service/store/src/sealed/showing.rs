@@ -8,7 +8,7 @@ use std::ops::RangeInclusive;
 use std::sync::MutexGuard;
 use std::time::Duration;
 
-use tokio::time::{Instant, timeout_at};
+use tokio::time::Instant;
 
 use super::log::SegmentCheck;
 use super::marks::{self, LogSegment};
@@ -19,9 +19,6 @@ use crate::Error;
 /// For so long after it has seen no rival, a term may answer reads. A restore waits as long after
 /// its fence, so the bucket's former owner gives no stale answer.
 pub(super) const LEASE: Duration = Duration::from_secs(3);
-
-/// The longest that work for which nobody waits hopes to share somebody else's mark.
-const LEISURE: Duration = Duration::from_millis(250);
 
 /// How far the marks have followed the commits.
 pub(super) struct MarkProgress {
@@ -36,8 +33,6 @@ pub(super) struct MarkProgress {
     pub(super) pace: Pace,
     /// The most for which somebody waits.
     awaited: u64,
-    /// When somebody who is in a hurry last had to wait.
-    hurried: Option<Instant>,
     /// The most for which challenges wait, or soon will.
     urgent: u64,
     /// For each record that no mark holds as it is now, the change that put it.
@@ -64,7 +59,7 @@ pub struct Unmarked {
 
 impl MarkProgress {
     pub(super) fn new(confirmed: LogSegment) -> Self {
-        let (marked, awaited, hurried, urgent, unmarked, owned, failure, refusal) = <_>::default();
+        let (marked, awaited, urgent, unmarked, owned, failure, refusal) = <_>::default();
         let (tried, changed, pace) = (Instant::now(), Instant::now(), Pace::new());
         Self {
             changes: 1,
@@ -73,7 +68,6 @@ impl MarkProgress {
             expected: 0,
             pace,
             awaited,
-            hurried,
             urgent,
             unmarked,
             confirmed,
@@ -105,10 +99,6 @@ impl MarkProgress {
     pub(super) fn fail(&mut self, error: Error) -> Option<Error> {
         (self.tried, self.awaited, self.expected) = (Instant::now(), 0, 0);
         self.failure.replace(error)
-    }
-
-    fn ask(&mut self, changes: u64) {
-        self.awaited = self.awaited.max(changes);
     }
 
     /// Whether somebody waits for a mark that has not begun.
@@ -149,17 +139,6 @@ impl DurableLog {
     pub async fn await_mark(&self) -> Result<(), Error> {
         let (needed, now) = (self.progress().changes, Instant::now());
         self.await_changes(needed).await?;
-        self.check_lease(now).await
-    }
-
-    /// The same, for work that nobody waits for. While others ask for marks, it waits for their next.
-    pub(super) async fn await_mark_at_leisure(&self) -> Result<(), Error> {
-        let (needed, now) = (self.progress().changes, Instant::now());
-        let asked = self.progress().hurried;
-        if let Some(asked) = asked {
-            let _ = timeout_at(asked + LEISURE, self.await_marked(needed, |_| ())).await;
-        }
-        self.await_marked(needed, |progress| progress.ask(needed)).await?;
         self.check_lease(now).await
     }
 
@@ -238,18 +217,6 @@ impl DurableLog {
     }
 
     async fn await_changes(&self, needed: u64) -> Result<(), Error> {
-        let ask = |progress: &mut MarkProgress| {
-            progress.hurried = Some(Instant::now());
-            progress.ask(needed);
-        };
-        self.await_marked(needed, ask).await
-    }
-
-    async fn await_marked(
-        &self,
-        needed: u64,
-        ask: impl Fn(&mut MarkProgress),
-    ) -> Result<(), Error> {
         loop {
             let marked = self.marked.notified();
             {
@@ -257,7 +224,7 @@ impl DurableLog {
                 if progress.marked >= needed {
                     return Ok(());
                 }
-                ask(&mut progress);
+                progress.awaited = progress.awaited.max(needed);
             }
             self.wanted.notify_one();
             marked.await;
