@@ -89,6 +89,8 @@ Both causes were then mended, and [a third](making-way.md#two-more-faults-of-the
 
 A batch waits only while its tenant's earlier ones move on at least every 30 s. A call with over 1,024 public inputs does not wait, since it holds memory that those need.
 
+**The first version held nothing back.** It took cores that neighbours of low priority used for free ones, as the rule for making way does. With 250 taped workers and 14 tenants at 4 batches a second, on two cores at a load average of 200, the leader got 0.3 to 0.7 cores and thought that it had room for 0.7 to 1.7. Its calls waited up to 0.6 s, 118 jobs were in hand, and it grew to 1,614 MiB. The old build, beside it, had 93 and 1,384. Only idle cores now count.
+
 ## What failed
 
 - **Slack from the 88th percentile of lateness** gained as much. But an eighth of the workers could then have put off every hedge by a second, and escaped their penalties. The median needs half of them.
