@@ -41,14 +41,15 @@ A dead node [also stopped all deletion](bugs/garage-keeps-blocks-while-a-node-is
 
 ## Marks
 
-A busy leader archives at each tick, and each shelf asked for a mark, though nobody waits for a shelf. A shelf now shares the next mark that a caller asks for, if one has asked in the last 250 ms. With no callers it has its own at once.
+A busy leader archives at each tick, and each shelf asked for a mark, though nobody waits for a shelf. We let a shelf wait for the next mark that a caller asks for, if one had asked in the last 250 ms.
 At 3 small jobs a second with taped workers, in two pairs of runs, a job made 9.2 PUTs for 9.8, and cost Garage 111 and 129 ms for 119 and 135. With full-size jobs and slow marks, it made 13.6 either way, since those marks were spaced already.
+**It was taken out again,** and is in the history as "Let the archive share the marks that callers ask for". With it, the timed test of a staircase under failovers had a job of 13.43 s, where the limit is 13.21. We did not trace why.
 
 Marks could be spaced further, but each acknowledgement and each proof waits for one.
 
 ## Together
 
-These are single runs, side by side. The first is of 60 full-size jobs with taped workers, at 2.5 a second. The second is of 100 small ones with real workers, at 5 a second. All proofs verified, and no run kept up.
+These are single runs, side by side. The first is of 60 full-size jobs with taped workers, at 2.5 a second. The second is of 100 small ones with real workers, at 5 a second. All proofs verified, and no run kept up. "Now" still had the shared marks, which saved the first no PUT, and may have saved the second half of one.
 
 | a job | full size: 97384387 | now | small: 507f417b | now |
 |---|---:|---:|---:|---:|
