@@ -96,9 +96,11 @@ impl Scheduler {
         }
     }
 
+    /// Whether a request that is only queued may go elsewhere. While the leader is the limit, that
+    /// would take more of its time than the job gains.
     fn may_move(&self, run: &Run) -> bool {
         let is_known = run.costs[run.barrier].is_timed && !run.is_resumed;
-        is_known && !self.tuning.spread && self.unpaid(run) < FREE_HEDGES / 2
+        is_known && !self.tuning.spread && self.unpaid(run) < FREE_HEDGES / 2 && !self.has_window()
     }
 
     /// Each with when it is expected, and whether it is late. The barrier waits for its last answer,
