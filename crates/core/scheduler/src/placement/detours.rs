@@ -43,6 +43,6 @@ impl Scheduler {
             + run.work(0, false, worker.slowness(self.busy))
             + self.penalty(run, worker)
             + self.later_cost(run, chunk, &address, worker)
-            + self.load_before(run, &address, worker) / 2
+            + self.load(run, &address, worker) / 2
     }
 }

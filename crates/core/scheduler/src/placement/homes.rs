@@ -112,7 +112,7 @@ impl Scheduler {
             let (slowness, round_trip) = (worker.slowness(self.busy), self.round_trip(worker));
             let record =
                 self.lateness(worker) + self.penalty(run, worker) + self.risk(run, &address);
-            let load = (self.load_before(run, &address, worker) as f64 * slowness) as Time + record;
+            let load = (self.load(run, &address, worker) as f64 * slowness) as Time + record;
             Lane {
                 address,
                 worker,
@@ -136,11 +136,14 @@ impl Scheduler {
         if is_needed { 0 } else { worker.measured.penalty(self.now) }
     }
 
-    /// What the worker has left of the runs that it serves before this one, at the usual speed.
-    pub(super) fn load_before(&self, run: &Run, address: &Address, worker: &Worker) -> Time {
+    /// What the worker has left of other runs, at the usual speed. Later turns would not delay this one.
+    /// But they would be delayed, so they count while there is a choice, unless this turn is reserved.
+    pub(super) fn load(&self, run: &Run, address: &Address, worker: &Worker) -> Time {
+        let minds_all = self.has_choice() && !run.turn.is_reserved();
+        let last_turn = if minds_all { u64::MAX } else { run.turn.end };
         let others = worker.parts.keys().filter(|id| **id != run.workload.job.run);
         let others = others.filter_map(|id| self.runs.get(id));
-        let ahead = others.filter(|it| it.turn.end <= run.turn.end && it.layout.is_some());
+        let ahead = others.filter(|it| it.turn.end <= last_turn && it.layout.is_some());
         let loads = ahead.filter(|it| self.now < it.active_at + DORMANT).map(|other| {
             let held = other.held_by(address);
             let owed = worker.owed.iter().filter(|owed| owed.run == other.workload.job.run);

@@ -2,7 +2,7 @@
 
 use shardproof_scheduler::{Command, MILLISECOND, SECOND, Tuning};
 
-use crate::rig::{Habit, Rig, STEPS, address};
+use crate::rig::{HEAVY, Habit, LIGHT, Rig, STEPS, address};
 
 fn work_of(rig: &mut Rig, scene: impl FnOnce(&mut Rig)) -> u64 {
     let before = rig.scheduler.work();
@@ -99,4 +99,18 @@ fn a_large_shared_fleet_takes_a_straggler_back_soon_after_it_has_recovered() {
     load(&mut rig, 2);
     let shares = rig.shares(|sent| sent.barrier == 1);
     assert!(shares.get(&address(0)) > Some(&2), "{shares:?}");
+}
+
+#[test]
+fn a_job_whose_upload_was_overtaken_leaves_later_jobs_their_workers_while_others_are_idle() {
+    let mut rig = Rig::warm(Tuning::default(), 8, 40);
+    let slow = rig.submit("north", 0);
+    (slow.is_acknowledged, slow.wanted) = (false, [].into());
+    rig.wait(MILLISECOND);
+    (1..3).for_each(|batch| _ = rig.submit(&format!("tenant-{batch}"), batch));
+    rig.wait(HEAVY + 2 * LIGHT);
+    let slow = rig.jobs.get_mut(&Rig::run_id(0)).unwrap();
+    (slow.is_acknowledged, slow.wanted) = (true, (0..8).collect());
+    rig.wait(MILLISECOND);
+    assert_eq!(rig.shares(|sent| sent.barrier == 0).len(), 3 * 8);
 }
