@@ -175,6 +175,7 @@ Several cite `scripts/figures`, which was last in adb0a20.
 | [regions](regions.md) | What do three regions cost, and where should etcd's leader be? |
 | [cold-fleet](cold-fleet.md) | Why were a new fleet's first jobs late? |
 | [full-fleet](full-fleet.md) | Why did a full fleet fetch so many keys, and where should they come from? |
+| [queues-after-a-stop](queues-after-a-stop.md) | Where does a batch wait on a busy fleet, and after a change of leader? |
 | [default-cut](default-cut.md) | How is a circuit cut when nobody chooses a chunk size? |
 | [the-tape](the-tape.md) | How can a calculator be twenty times as fast, when timing must never choose a witness? |
 | [routines](routines.md) | How does ECDSA get a tape, and when should a tape rest? |

@@ -143,7 +143,7 @@ With 10,000 in flight the benchmark ran out of open files. The aim of 50 ms is m
 ## The rules of placement
 
 1. **A step costs the median of the workers' latest times.** A worker's *slowness* is the median of its last 25 heavy steps, relative to that. Only a proven worker is believed to be fast. A slow worker without work is timed again every 30 s of proving, on a copy that no job waits for.
-2. **Each chunk gets a home.** A far worker costs its round trip at every barrier, so we try several limits on distance, share the chunks by speed and load within each, and keep the quickest. In a backlog, all workers are used. Otherwise, on a shared fleet of over 32 workers, load counts fourfold in that choice, and a first step goes, or moves, to whichever holder of its keys is free.
+2. **Each chunk gets a home.** A far worker costs its round trip at every barrier, so we try several limits on distance, share the chunks by speed and load within each, and keep the quickest. In a backlog, all workers are used. Otherwise, on a shared fleet of over 32 workers, load counts fourfold in that choice, with that of later turns, and a first step goes, or moves, to whichever holder of its keys is free.
 3. **Chunks go where their keys are.** Each chunk's keys are kept on four workers (`--key-copies`). A circuit with more live runs gets a copy for each, until every worker has one chunk of it. An idle cell *stocks* all its workers so, for three circuits. A chunk gets at most 32 copies that way. A download is charged twice, for its time and for its source's load, so only crowded holders cause more. With over eight circuits in use, one that is idle for 30 s is topped up to two copies, and after ten minutes not at all.
 4. **Homes are rebalanced** at each barrier of a lone job, and after any failed proof. Chunks leave a worker that is well over its share, if the job gains more than rebuilding them costs.
 5. **A request is late** after 1.4 times its expected time plus 20 ms, or after four allowances if its step is untimed. It is then *hedged*: sent to a second worker who would answer sooner. When several jobs share over 32 workers, some are idle, and the tenant has under 16 unpaid hedges, lateness counts twice in that comparison. A queued request moves to an idle worker if the job gains by it.
