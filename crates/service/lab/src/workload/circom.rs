@@ -46,7 +46,13 @@ pub(super) fn prepare(
     if options.from_inputs {
         let flags = [format!("--times={count}"), "--serial".into(), format!("--witnesses={POOL}")];
         let folder = compile(name, kept.join(format!("{name}-O1-x{count}")), &flags)?;
-        return inputs::prepare(name, &folder, count * gates_each, seed);
+        let workload = inputs::prepare(name, &folder, count * gates_each, seed)?;
+        if format == Format::Source {
+            return Ok(workload);
+        }
+        // Or else the leader would convert the same file for each tenant in turn.
+        Circuit::open(&workload.circuit)?.write_to(&circuit)?;
+        return Ok(Workload { circuit, ..workload });
     }
     let copies = Copies::new(&r1cs, count.try_into()?)?;
     let witnesses = witness_files(&folder.join("witnesses"))?.into_iter().map(Witness::open);
