@@ -33,7 +33,7 @@ impl Chunk {
         let cuttings = Vec::from_iter(turns.iter().map(|it| it.cutting.clone()));
         let witnesses = cuttings.iter().map(|it| &it.witness).collect();
         let group = Group::new(Kernel::current(), &self.shard, witnesses);
-        let mut left = group.as_ref().and_then(Group::left).into_iter().flatten();
+        let mut left = group.as_ref().and_then(|it| it.left(&[])).into_iter().flatten();
         let carried = turns.into_iter().map(|turn| self.carried(turn, left.next()));
         let carried: Vec<_> = carried.collect::<Result<_, _>>()?;
         let slices = match group.and_then(|group| self.together(&group, &carried)) {

@@ -1,13 +1,15 @@
 //! Reading several witnesses *abreast*: one wire of them all is one vector.
 //!
-//! Wires are copied and transposed a page at a time. The latest pages are kept, and take little
-//! enough room to stay in the processor's cache.
+//! The wires of files are copied and transposed a page at a time. The latest pages are kept, and
+//! take little enough room to stay in the processor's cache.
+
+mod lanes;
 
 use ark_bn254::Fr;
 use shardproof_kernels::{MAX_LANES, Packed};
 
+use self::lanes::Lanes;
 use crate::Witness;
-use crate::interleaved::{Interleaved, Wire};
 
 const PAGE_WIRES: usize = 16;
 /// A page has one place among each, by its number.
@@ -17,8 +19,6 @@ const FIELD_PAGES: usize = 64;
 const USES_A_PAGE: usize = 4;
 /// So many pages may be read beyond what their uses pay for.
 const SPARE_PAGES: usize = 1 << 13;
-
-const IN_ORDER: [usize; MAX_LANES] = [0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15];
 
 /// One wire of every witness, where each value is below 2^32.
 #[derive(Clone, Copy, Default)]
@@ -35,8 +35,8 @@ pub struct Integers {
 /// to gain from pages. The caller then takes the witnesses one by one.
 pub struct Abreast<'a, P> {
     witnesses: &'a [&'a Witness],
-    /// If they are all lanes of that, and each one's number there.
-    interleaved: Option<(&'a Interleaved, [usize; MAX_LANES])>,
+    /// If they can be read in this way, no page is.
+    lanes: Option<Lanes<'a, P>>,
     last: u32,
     integers: Pages<Integers, INTEGER_PAGES>,
     held: Pages<P, FIELD_PAGES>,
@@ -84,13 +84,16 @@ impl<'a, P: Packed> Abreast<'a, P> {
     pub fn new(witnesses: &'a [&'a Witness], last: u32) -> Self {
         assert!((1..=P::LANES).contains(&witnesses.len()));
         let (integers, held, credit) = (Pages::new(), Pages::new(), SPARE_PAGES * USES_A_PAGE);
-        let interleaved = interleaved(witnesses);
-        Self { witnesses, interleaved, last, integers, held, words: Vec::new(), credit }
+        let lanes = Lanes::of(witnesses);
+        Self { witnesses, lanes, last, integers, held, words: Vec::new(), credit }
     }
 
-    /// The inner result is `None` if a value is 2^32 or more.
+    /// The inner result is `None` if a value may be 2^32 or more.
     #[inline(always)]
     pub fn integers(&mut self, wire: u32) -> Option<Option<&Integers>> {
+        if self.lanes.is_some() {
+            return self.lanes.as_mut()?.integers(wire);
+        }
         self.credit += 1;
         if self.integers.find(wire).is_none() {
             self.read(wire, false)?;
@@ -99,9 +102,18 @@ impl<'a, P: Packed> Abreast<'a, P> {
         Some((own.bound != u64::MAX).then_some(own))
     }
 
-    /// The values as they are [held](crate::held_as).
+    /// Whether [`Self::scaled`] gives values as they are [held](crate::held_as), and not as they are.
     #[inline(always)]
-    pub fn held(&mut self, wire: u32) -> Option<&P> {
+    pub fn are_held(&self) -> bool {
+        self.lanes.is_none()
+    }
+
+    /// The values, at the [scale](Self::are_held) that takes no product.
+    #[inline(always)]
+    pub fn scaled(&mut self, wire: u32) -> Option<&P> {
+        if self.lanes.is_some() {
+            return self.lanes.as_mut()?.values(wire);
+        }
         self.credit += 1;
         if self.held.find(wire).is_none() {
             self.read(wire, true)?;
@@ -123,33 +135,6 @@ impl<'a, P: Packed> Abreast<'a, P> {
         let first = (page * PAGE_WIRES) as u32;
         let last = self.last.min(first + (PAGE_WIRES as u32 - 1));
         let (count, words) = (last.checked_sub(first)? as usize + 1, &mut self.words);
-        if let Some((all, lanes)) = &self.interleaved {
-            (last + 1..).take(PAGE_WIRES).for_each(|wire| all.prefetch(wire));
-            let integers = &mut self.integers.claim(page, Integers::default())[..count];
-            for (wire, own) in (first..).zip(integers.iter_mut()) {
-                own.bound = u64::MAX;
-                if let Wire::Short(values) = all.wire(wire)? {
-                    own.values = lanes.map(|lane| values[lane]);
-                    own.bound = own.values.iter().fold(0, |all, it| all | it).into();
-                }
-                is_for_field |= own.bound == u64::MAX;
-            }
-            if is_for_field {
-                let held = self.held.claim(page, P::zero()).iter_mut().zip(integers);
-                for (wire, (own, short)) in (first..).zip(held) {
-                    let long;
-                    let (values, lanes) = match all.wire(wire)? {
-                        Wire::Long(values) => (values, lanes),
-                        Wire::Short(_) => {
-                            long = short.values.map(|it| Fr::new_unchecked(it.into()));
-                            (&long[..], &IN_ORDER)
-                        }
-                    };
-                    *own = P::gather(|lane| &values[lanes[lane]]);
-                }
-            }
-            return Some(());
-        }
         words.clear();
         let wires = |page: usize| page * PAGE_WIRES..(page + 1) * PAGE_WIRES;
         self.witnesses.iter().for_each(|it| it.prefetch(wires(page)));
@@ -178,13 +163,4 @@ impl<'a, P: Packed> Abreast<'a, P> {
         }
         Some(())
     }
-}
-
-fn interleaved<'a>(witnesses: &[&'a Witness]) -> Option<(&'a Interleaved, [usize; MAX_LANES])> {
-    let (all, mut numbers) = (&*witnesses[0].lane()?.all, [0; MAX_LANES]);
-    for (at, number) in numbers.iter_mut().enumerate() {
-        let lane = witnesses[at.min(witnesses.len() - 1)].lane()?;
-        *number = std::ptr::eq(&*lane.all, all).then_some(lane.number)?;
-    }
-    Some((all, numbers))
 }

@@ -1,5 +1,6 @@
 //! Several witnesses in the form in which a tape makes them and the slicer reads them: each wire has
-//! its values of them all side by side, and in four bytes each if they are that short.
+//! its values of them all side by side, and in four bytes each if they are known to be that short.
+//! The others stay in Montgomery's form, since leaving it would take as many products as a tape has.
 //!
 //! Wires are stored in the order in which they are set, so writing goes through memory once.
 
@@ -7,14 +8,16 @@ use std::sync::mpsc::{Receiver, sync_channel};
 use std::sync::{Arc, Mutex, OnceLock};
 
 use ark_bn254::Fr;
-use ark_ff::{BigInt, Field};
+use ark_ff::{AdditiveGroup, BigInt, Field, PrimeField};
 use shardproof_kernels::{MAX_LANES, prefetch};
 
 use crate::Witness;
 
 /// Marks a place among the long values.
 const LONG: u32 = 1 << 31;
-const LINE_BYTES: usize = 64;
+const LINE_VALUES: usize = 2;
+/// Room for long values is brought into the processor's cache so many values ahead.
+const VALUES_AHEAD: usize = 64;
 /// Long values lie in blocks of so many wires, which is up to 2 MiB.
 const BLOCK_WIRES: usize = 1 << 12;
 /// A thread prepares so many blocks ahead, once as many are full.
@@ -26,7 +29,6 @@ pub struct Interleaved {
     /// By wire, counted in wires.
     places: Vec<u32>,
     short: Vec<u32>,
-    /// As they are [held](crate::held_as), so each is below the modulus.
     long: Vec<Vec<Fr>>,
     long_wires: usize,
     /// While wires are set. Nobody locks it.
@@ -36,7 +38,6 @@ pub struct Interleaved {
 /// One wire's value in each lane.
 pub(crate) enum Wire<'a> {
     Short(&'a [u32]),
-    /// At least one of them is 2^32 or more, or was so in a lane that has been left out.
     Long(&'a [Fr]),
 }
 
@@ -66,18 +67,20 @@ impl Interleaved {
         self.short.extend_from_slice(&values[..self.lanes]);
     }
 
-    /// The same for any values, as they are [held](crate::held_as).
+    /// The same for any values. Only bits are seen to be short.
     #[inline(always)]
     pub fn set(&mut self, wire: u32, values: &[Fr; MAX_LANES]) {
-        let is_short = |&Fr { 0: BigInt([low, x, y, z]), .. }: &Fr| low >> 32 | x | y | z == 0;
-        if values[..self.lanes].iter().all(is_short) {
-            return self.set_short(wire, &values.map(|it| it.0.0[0] as u32));
+        if values[..self.lanes].iter().all(|it| [Fr::ZERO, Fr::ONE].contains(it)) {
+            return self.set_short(wire, &values.map(|it| u32::from(it == Fr::ONE)));
         }
         if self.long_wires.is_multiple_of(BLOCK_WIRES) {
             self.add_block();
         }
         self.places[wire as usize] = LONG | self.long_wires as u32;
-        self.long[self.long_wires / BLOCK_WIRES].extend_from_slice(&values[..self.lanes]);
+        let block = &mut self.long[self.long_wires / BLOCK_WIRES];
+        let ahead = block.len() + VALUES_AHEAD;
+        (ahead..ahead + self.lanes).step_by(LINE_VALUES).for_each(|at| prefetch(block, at));
+        block.extend_from_slice(&values[..self.lanes]);
         self.long_wires += 1;
     }
 
@@ -129,11 +132,12 @@ impl Interleaved {
         })
     }
 
+    /// One value, as it is [held](crate::held_as).
     #[inline(always)]
     pub(crate) fn held(&self, wire: u32, lane: usize) -> Option<Fr> {
         Some(match self.wire(wire)? {
             Wire::Short(all) => Fr::new_unchecked(all[lane].into()),
-            Wire::Long(all) => all[lane],
+            Wire::Long(all) => Fr::new_unchecked(all[lane].into_bigint()),
         })
     }
 
@@ -143,8 +147,7 @@ impl Interleaved {
         match self.wire(wire) {
             Some(Wire::Short(all)) => prefetch(all, 0),
             Some(Wire::Long(all)) => {
-                let lines = (0..=all.len()).step_by(LINE_BYTES / size_of::<Fr>());
-                lines.for_each(|at| prefetch(all, at));
+                (0..=all.len()).step_by(LINE_VALUES).for_each(|at| prefetch(all, at));
             }
             None => {}
         }
@@ -183,10 +186,11 @@ mod tests {
         };
         let mut all = Interleaved::new(4, wires);
         for wire in (0..wires).rev() {
-            let held = |lane: usize| {
-                crate::held_as(&crate::circom::scalar_to_bytes(number(wire, lane % 4).into()))
-            };
-            all.set(wire, &std::array::from_fn(|lane| held(lane).unwrap()));
+            let numbers = std::array::from_fn(|lane| number(wire, lane % 4));
+            match wire % 6 {
+                0 => all.set_short(wire, &numbers.map(|it| it as u32)),
+                _ => all.set(wire, &numbers.map(Fr::from)),
+            }
         }
         for (lane, witness) in all.into_witnesses(|lane| lane != 1).into_iter().enumerate() {
             let expected = Vec::from_iter((1..wires).map(|wire| Fr::from(number(wire, lane))));

@@ -42,9 +42,10 @@ impl<'a> Group<'a> {
         fits.then_some(Self { kernel, shard, witnesses })
     }
 
-    /// [`Carried::left_by`] for each witness.
-    pub fn left(&self) -> Option<Vec<Left>> {
-        self.kernel.run(Leave(self))
+    /// What the chunk leaves of each witness for later ones. That is usually the same as
+    /// [`Carried::left_by`], and `earlier` can then be empty.
+    pub fn left(&self, earlier: &[Carried]) -> Option<Vec<Left>> {
+        self.kernel.run(Leave(self, earlier))
     }
 
     /// How many runs of constraints the chunk keeps.
@@ -63,16 +64,16 @@ impl<'a> Group<'a> {
     }
 }
 
-struct Leave<'a>(&'a Group<'a>);
+struct Leave<'a>(&'a Group<'a>, &'a [Carried]);
 
 impl Pass for Leave<'_> {
     type Output = Option<Vec<Left>>;
 
     #[inline(always)]
     fn run<P: Packed>(self) -> Self::Output {
-        let (Self(group), mut lanes) = (self, [Fr::ZERO; MAX_LANES]);
+        let (Self(group, earlier), mut lanes) = (self, [Fr::ZERO; MAX_LANES]);
         let needs = Needs::to_leave(group.shard);
-        let mut values = Values::<P>::new(group, &[], needs)?;
+        let mut values = Values::<P>::new(group, earlier, needs)?;
         let mut all = Vec::from_iter(group.witnesses.iter().map(|_| Left::default()));
         for &at in &needs.ends {
             values.get(at as usize)?.store(&mut lanes);
@@ -97,6 +98,7 @@ impl Pass for Send<'_> {
             Vec::from_iter(group.witnesses.iter().map(|_| List::of_values(shard.given.len())));
         for &at in &shard.given {
             let (place, wire) = (values.places[at as usize], shard.variables[at as usize].address);
+            let are_held = values.wires.are_held();
             let held = match values.sums.get(place as usize) {
                 Some(&sum) => sum * held_one,
                 None => match values.wires.integers(wire)? {
@@ -107,7 +109,8 @@ impl Pass for Send<'_> {
                             .for_each(|(to, it)| to.push_number(it.into()));
                         continue;
                     }
-                    None => *values.wires.held(wire)?,
+                    None if are_held => *values.wires.scaled(wire)?,
+                    None => *values.wires.scaled(wire)? * held_one,
                 },
             };
             held.store(&mut lanes);
@@ -170,10 +173,11 @@ impl<'a, P: Packed> Values<'a, P> {
         if let Some(&sum) = self.sums.get(self.places[position] as usize) {
             return Some(sum);
         }
-        let wire = self.shard.variables[position].address;
+        let (wire, are_held) = (self.shard.variables[position].address, self.wires.are_held());
         Some(match self.wires.integers(wire)? {
             Some(small) => P::from_integers(|lane| small.values[lane].into()),
-            None => *self.wires.held(wire)? * P::splat(Fr::new_unchecked(Fr::R2)),
+            None if are_held => *self.wires.scaled(wire)? * P::splat(Fr::new_unchecked(Fr::R2)),
+            None => *self.wires.scaled(wire)?,
         })
     }
 

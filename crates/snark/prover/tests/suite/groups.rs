@@ -1,6 +1,8 @@
 //! Witnesses that are sliced abreast get the slices, and the verdicts, that each would get alone.
 
-use shardproof_circuit::{Interleaved, Witness, held_as};
+use std::str::FromStr;
+
+use shardproof_circuit::{Interleaved, Witness};
 use shardproof_kernels::{Kernel, MAX_LANES};
 use shardproof_prover::fixture::{Fixture, kept};
 use shardproof_prover::{Carried, Group, Shard, slice, slice_in_order};
@@ -23,10 +25,16 @@ fn interleaved(witnesses: &[Witness]) -> Vec<Witness> {
     let (mut all, spare) = (Interleaved::new(lanes, len), lanes - witnesses.len());
     for wire in (0..len).rev() {
         let value = |lane: usize| match witnesses.get(lane.wrapping_sub(spare)) {
-            Some(witness) => held_as(&witness.words()[wire as usize]).unwrap(),
+            Some(witness) => witness.get(wire).unwrap(),
             None => witnesses[0].get(wire % 3).unwrap(),
         };
-        all.set(wire, &std::array::from_fn(value));
+        let values = std::array::from_fn(value);
+        let numbers = values.map(|it| u32::from_str(&it.to_string()));
+        // A tape knows of only some short values that they are.
+        match wire % 2 == 0 && numbers.iter().all(Result::is_ok) {
+            true => all.set_short(wire, &numbers.map(Result::unwrap)),
+            false => all.set(wire, &values),
+        }
     }
     all.into_witnesses(|lane| lane >= spare).into_iter().flatten().collect()
 }
@@ -68,16 +76,15 @@ fn a_group_has_the_slices_of_its_witnesses() {
             let mut together = alone.clone();
             for shard in &shards {
                 let group = Group::new(kernel, shard, witnesses.iter().collect()).unwrap();
-                let (mut left, mut slices) = (group.left().into_iter().flatten(), Vec::new());
+                let is_independent = Carried::left_by(shard, &witnesses[0]).is_some();
+                let earlier = if is_independent { &[] } else { &together[..] };
+                let (mut left, mut slices) = (group.left(earlier).unwrap().into_iter(), Vec::new());
                 for ((witness, alone), together) in
                     witnesses.iter().zip(&mut alone).zip(&mut together)
                 {
                     alone.absorb(shard, witness).unwrap();
                     slices.push(slice(shard, witness, alone).unwrap());
-                    match Carried::left_by(shard, witness) {
-                        Some(_) => together.extend(shard, left.next().unwrap()).unwrap(),
-                        None => together.absorb(shard, witness).unwrap(),
-                    }
+                    together.extend(shard, left.next().unwrap()).unwrap();
                 }
                 assert!(left.next().is_none() && (0..group.runs()).all(|run| group.satisfies(run)));
                 assert_eq!(group.unchecked_slices(&together), Some(slices), "{kernel:?}");
