@@ -7,7 +7,7 @@ use shardproof_protocol::api::SliceName;
 use shardproof_prover::{Carried, Group, Left, Shard, SliceError};
 use tokio::sync::oneshot;
 
-use crate::{Charge, Cutting, Room, Slice, Stop, flaw, on_threads};
+use crate::{Charge, Checks, Cutting, Room, Slice, Stop, flaw, on_threads};
 
 pub(crate) struct Chunk {
     pub shard: Shard,
@@ -28,15 +28,29 @@ pub(crate) struct Turn {
 }
 
 impl Chunk {
-    /// The slices of one witness, or of those of a group.
-    pub fn slices<E>(&self, number: u32, turns: Vec<Turn>) -> Result<Vec<Slice>, Stop<E>> {
+    /// The slices of one witness, or of those of a group. A group may add to the `later` checks.
+    pub fn slices<E>(
+        &self,
+        number: u32,
+        later: Option<&Checks>,
+        mut turns: Vec<Turn>,
+    ) -> Result<Vec<Slice>, Stop<E>> {
         let cuttings = Vec::from_iter(turns.iter().map(|it| it.cutting.clone()));
         let witnesses = cuttings.iter().map(|it| &it.witness).collect();
         let group = Group::new(Kernel::current(), &self.shard, witnesses);
-        let mut left = group.as_ref().and_then(|it| it.left(&[])).into_iter().flatten();
+        let left =
+            |group: &Group| group.left(&[]).or_else(|| group.left(&self.earlier(&mut turns)?));
+        let mut left = group.as_ref().and_then(left).into_iter().flatten();
         let carried = turns.into_iter().map(|turn| self.carried(turn, left.next()));
         let carried: Vec<_> = carried.collect::<Result<_, _>>()?;
-        let slices = match group.and_then(|group| self.together(&group, &carried)) {
+        let put_off = |later: &Checks| {
+            later.put_off(self.shard.kept(), cuttings.iter().map(|it| it.witness.clone()).collect())
+        };
+        let together = |group: Group| match later.is_some_and(put_off) {
+            true => group.unchecked_slices(&carried),
+            false => self.together(&group, &carried),
+        };
+        let slices = match group.and_then(together) {
             Some(slices) => slices,
             None => {
                 let one = |at: usize| {
@@ -76,6 +90,16 @@ impl Chunk {
         on_threads(self.threads, (0..=group.runs()).collect(), task)
             .collect::<Option<Vec<_>>>()?
             .pop()
+    }
+
+    /// Waits for all of these turns, and gives what the chunk reads of each one's carried values.
+    fn earlier(&self, turns: &mut [Turn]) -> Option<Vec<Carried>> {
+        let read = |Turn { cutting, earlier, .. }: &mut Turn| {
+            let _ = std::mem::replace(earlier, oneshot::channel().1).blocking_recv();
+            let held = cutting.carried.lock().expect("no holder panics");
+            Some(held.as_ref().ok()?.0.read_by(&self.shard))
+        };
+        turns.iter_mut().map(read).collect()
     }
 
     /// What this chunk reads of a witness's carried values. It adds what it has `left`, or finds that.

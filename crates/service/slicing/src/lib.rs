@@ -6,6 +6,7 @@
 #![forbid(unsafe_code)]
 
 mod batch;
+mod checks;
 mod chunk;
 mod values;
 
@@ -23,6 +24,7 @@ use shardproof_prover::{Carried, Cut, CutKey, Group, Shard, SliceError, first_br
 use tokio::sync::oneshot;
 use tokio::task::{JoinHandle, spawn_blocking};
 
+use self::checks::Checks;
 use self::chunk::{Chunk, Turn};
 pub use self::values::{first_unreduced, public_inputs, stand_in_statement};
 
@@ -197,9 +199,28 @@ impl Slicer {
         E: Send + 'static,
         F: Future<Output = Result<Shard, E>> + Send + 'static,
     {
-        let inputs = move |chunk| shard(chunk).map_ok(move |shard| (shard, chunk));
-        self.in_order(key, cuttings, chunks, inputs, |chunk, &number, turns| {
-            chunk.slices(number, turns)
+        self.slices_before(None, key, cuttings, chunks, shard)
+    }
+
+    /// The same, with some `checks` left for later.
+    fn slices_before<E, F>(
+        &self,
+        checks: Option<Checks>,
+        key: Arc<CutKey>,
+        cuttings: Vec<Arc<Cutting>>,
+        chunks: impl Stream<Item = u32>,
+        shard: impl Fn(u32) -> F,
+    ) -> impl Stream<Item = Result<Slice, Stop<E>>>
+    where
+        E: Send + 'static,
+        F: Future<Output = Result<Shard, E>> + Send + 'static,
+    {
+        let inputs = move |chunk| {
+            let checks = checks.clone();
+            shard(chunk).map_ok(move |shard| (shard, (chunk, checks)))
+        };
+        self.in_order(key, cuttings, chunks, inputs, |chunk, (number, checks), turns| {
+            chunk.slices(*number, checks.as_ref(), turns)
         })
     }
 

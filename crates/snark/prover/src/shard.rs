@@ -232,6 +232,11 @@ impl Shard {
         &self.relation
     }
 
+    /// The runs of constraints against which a witness is checked in place of its gates.
+    pub fn kept(&self) -> &[KeptConstraints] {
+        &self.kept
+    }
+
     /// Whether it keeps constraints or solves past a power. The first chunk function refuses it then.
     pub fn is_extended(&self) -> bool {
         let derivations = [&self.derivation, &self.definitions];

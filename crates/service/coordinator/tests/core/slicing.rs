@@ -6,8 +6,9 @@ use futures::future::{join_all, pending, ready};
 use futures::{StreamExt, TryStreamExt, stream};
 use shardproof_circuit::Witness;
 use shardproof_circuit::generate::{Generator, Kind};
-use shardproof_prover::Shard;
+use shardproof_kernels::Kernel;
 use shardproof_prover::fixture::{Fixture, custom, kept};
+use shardproof_prover::{Group, Shard};
 use shardproof_slicing::{Cutting, Slicer, Stop};
 use tokio::time::timeout;
 
@@ -67,6 +68,12 @@ async fn looking_for_an_earlier_flaw_waits_for_no_thread_of_the_batch_that_stopp
     assert!(matches!(first, Ok(Some(Err(Stop::Flawed { witness: 63, .. })))));
 }
 
+fn flipped(witness: &Witness, wire: u32) -> Witness {
+    let mut file = witness.to_bytes();
+    file[Witness::file_bytes(wire) as usize] ^= 2;
+    Witness::from_bytes(file).unwrap()
+}
+
 #[tokio::test]
 async fn a_batch_in_groups_has_each_witnesss_slices_or_its_first_flaw() {
     let (circuit, mut witnesses) = kept::circuit(20, 35);
@@ -77,17 +84,37 @@ async fn a_batch_in_groups_has_each_witnesss_slices_or_its_first_flaw() {
         let slices = slicer.batch(&cut.key, (first, all), ready, shard);
         slices.map_ok(|it| it.name).try_collect::<Vec<_>>().await
     };
+    // With how many slices had left before the end.
+    let checked_later = async |all: &[Witness]| {
+        let (slices, checked) = slicer.batch_before_checks(&cut.key, all, ready, shard);
+        match slices.map_ok(|it| it.name).try_collect::<Vec<_>>().await {
+            Ok(names) => (names.len(), checked.await.and(Ok(names))),
+            Err(stop) => (0, Err(stop)),
+        }
+    };
     let together = names(0, &witnesses).await.unwrap();
+    assert_eq!(checked_later(&witnesses).await.1.unwrap(), together);
+    let has_groups = Group::most(Kernel::current(), circuit.relation(), 32) > 1;
+    for (wrong, wire) in [(0, 2), (31, circuit.witness_len() - 1)] {
+        let mut all = witnesses[..32].to_vec();
+        all[wrong] = flipped(&all[wrong], wire);
+        let (sent, outcome) = checked_later(&all).await;
+        assert_eq!(
+            format!("{outcome:?}"),
+            format!("{:?}", Err::<(), _>(names(0, &all).await.unwrap_err()))
+        );
+        assert_eq!(sent == 32 * cut.shards.len(), has_groups, "no slice waits for a check");
+    }
     for (number, one) in (0..).zip(witnesses.chunks(1)) {
         let own = together.iter().filter(|it| it.witness == number);
         assert!(own.eq(&names(number, one).await.unwrap()));
     }
     // Each is in an earlier witness than the last, and in a later chunk.
     for (wrong, wire) in [(33, 2), (20, 3), (17, circuit.witness_len() - 1)] {
-        let mut file = witnesses[wrong].to_bytes();
-        file[Witness::file_bytes(wire) as usize] ^= 2;
-        witnesses[wrong] = Witness::from_bytes(file).unwrap();
+        witnesses[wrong] = flipped(&witnesses[wrong], wire);
         let alone = names(wrong as u16, &witnesses[wrong..=wrong]).await.unwrap_err();
         assert_eq!(format!("{:?}", names(0, &witnesses).await.unwrap_err()), format!("{alone:?}"));
+        let later = checked_later(&witnesses).await.1.unwrap_err();
+        assert_eq!(format!("{later:?}"), format!("{alone:?}"));
     }
 }
