@@ -1,6 +1,6 @@
 //! A calculator together with its tape: what the tape does not give is left to the calculator itself.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use shardproof_circuit::Witness;
 
@@ -30,12 +30,21 @@ impl<U: Untaped> Taped<U> {
         progress: impl Fn() + Sync,
     ) -> Result<Vec<Witness>, Error> {
         let taping = self.taping.as_ref();
-        let taped = &taping.map(|it| it.run(inputs, threads, wanted)).unwrap_or_default();
+        // The tape takes all inputs from the first at which it is there.
+        let taped = &OnceLock::<(usize, Vec<Option<Witness>>)>::new();
+        let of_tape = move |number: usize| {
+            let taping = taping.filter(|it| it.is_settled())?;
+            let (first, rest) =
+                taped.get_or_init(|| (number, taping.run(&inputs[number..], threads, wanted)));
+            rest.get(number.checked_sub(*first)?)?.clone()
+        };
+        // Before any other thread could begin at a later input.
+        of_tape(0);
         let hand = || {
             let mut untaped = self.untaped.hand(wanted);
             move |number: usize, input: &Input| {
-                if let Some(Some(witness)) = taped.get(number) {
-                    return Ok(witness.clone());
+                if let Some(witness) = of_tape(number) {
+                    return Ok(witness);
                 }
                 let (witness, fuel) = untaped(number, input)?;
                 taping.inspect(|it| it.learn(input, &witness, fuel));
@@ -43,7 +52,7 @@ impl<U: Untaped> Taped<U> {
             }
         };
         let witnesses = side_by_side(inputs, threads, wanted, progress, hand)?;
-        taping.inspect(|it| it.account(taped, inputs.len()));
+        taping.inspect(|it| it.account(taped.get().map_or(&[], |it| &it.1), inputs.len()));
         Ok(witnesses)
     }
 

@@ -1,5 +1,6 @@
 //! Getting a calculator its tape, which nobody waits for. The first witness that the WebAssembly gives
-//! starts a trace at the lowest priority, and the WebAssembly serves until that has ended.
+//! starts a trace, and the WebAssembly serves until that has ended. A service traces at the lowest
+//! priority. A user's machine does not, since without a tape its batches may never leave it an idle core.
 
 mod credit;
 mod kept;
@@ -135,8 +136,8 @@ impl Taping {
         }
     }
 
-    /// The witnesses that the tape gives, on at most so many threads.
-    pub fn run(&self, inputs: &[Input], threads: usize, wanted: &Wanted) -> Vec<Option<Witness>> {
+    /// Whether the trace has ended. It looks in a user's cache.
+    pub fn is_settled(&self) -> bool {
         if let (None, Home::Cache(kept)) = (self.tape.get(), &self.home)
             && let Some(answer) = kept.read()
         {
@@ -145,6 +146,11 @@ impl Taping {
             *self.used() = kept.read_used();
             self.settle(tape);
         }
+        self.tape.get().is_some()
+    }
+
+    /// The witnesses that the tape gives, on at most so many threads.
+    pub fn run(&self, inputs: &[Input], threads: usize, wanted: &Wanted) -> Vec<Option<Witness>> {
         let rests =
             |tape: &Tape| self.has_erred.load(SeqCst) || self.used().is_in_debt(tape.costs());
         let Some(tape) = self.tape().filter(|it| !rests(it)) else {
@@ -185,6 +191,9 @@ impl Taping {
                 let (this, request) = (Arc::downgrade(self), request(bytes, false));
                 let wasm = waiting.take().expect("it waits");
                 let trace = move || {
+                    // Elsewhere it would apply to the whole process. The child inherits it.
+                    #[cfg(target_os = "linux")]
+                    let _ = rustix::process::nice(19);
                     let tape = request.in_child(&wasm);
                     this.upgrade().inspect(|this| this.receive(tape, bytes));
                     IS_TRACING.store(false, SeqCst);
@@ -207,13 +216,7 @@ impl Drop for Taping {
 }
 
 fn in_background(work: impl FnOnce() + Send + 'static) -> io::Result<()> {
-    let spawn_low_priority = || {
-        // Elsewhere it would apply to the whole process. A child inherits it.
-        #[cfg(target_os = "linux")]
-        let _ = rustix::process::nice(19);
-        work();
-    };
-    std::thread::Builder::new().name("tracer".into()).spawn(spawn_low_priority).map(drop)
+    std::thread::Builder::new().name("tracer".into()).spawn(work).map(drop)
 }
 
 impl Tape {
@@ -270,10 +273,11 @@ pub(crate) fn serve() -> wasmtime::Result<ExitCode> {
     let mut all = Vec::new();
     io::stdin().read_to_end(&mut all)?;
     let (request, wasm) = postcard::take_from_bytes::<Request>(&all)?;
-    let _ = rustix::process::nice(19);
-    match request.outlives {
-        true => cage::offer_to_die_first(),
-        false => cage::die_first()?,
+    if request.outlives {
+        cage::offer_to_die_first();
+    } else {
+        let _ = rustix::process::nice(19);
+        cage::die_first()?;
     }
     // Behind the lock it could not look at the processor.
     std::sync::LazyLock::force(&crate::module::ENGINE);

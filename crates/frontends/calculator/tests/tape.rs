@@ -300,6 +300,21 @@ fn a_tape_is_kept_unless_it_is_damaged_or_others_can_write_it_and_a_wrong_one_is
 }
 
 #[test]
+fn a_tape_that_comes_during_a_batch_gives_the_rest_of_it() {
+    let (cache, interest) = (tempfile::tempdir().unwrap(), Interest::default());
+    let [wasm, other] = [0, 5].map(|error| compile(&circom::squares(error)));
+    let inputs = inputs(r#"[{"x": 1}, {"x": 0}, {"x": 1}, {"x": 0}]"#);
+    let outputs = |wasm, progress: &(dyn Fn() + Sync)| {
+        let calculator = OwnCalculator::compile(wasm, 202, Some(cache.path())).unwrap();
+        let all = calculator.calculate(&inputs, 1, &interest.wanted(), progress).unwrap();
+        Vec::from_iter(all.iter().map(|it| it.get(1).unwrap()))
+    };
+    outputs(&other, &|| ());
+    let swap = || circom::swap_tape(cache.path(), &wasm, &other);
+    assert_eq!(outputs(&wasm, &swap), [1, 5, 6, 5].map(Into::into));
+}
+
+#[test]
 fn a_slow_tape_rests_while_it_leaves_its_inputs_and_is_then_tried_again() {
     let (cache, interest) = (tempfile::tempdir().unwrap(), Interest::default());
     let function =
