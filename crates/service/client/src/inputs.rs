@@ -5,6 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use reqwest::Method;
 use shardproof_calculator::{Error as Uncalculated, Input, Interest, OwnCalculator};
 use shardproof_digest::Digest;
@@ -57,8 +58,8 @@ impl Client {
         options: SubmitOptions,
         progress: impl Fn() + Send + Sync + 'static,
     ) -> Result<Submitted, Error> {
-        let generation = self.named().await?;
-        let key = self.cut_key(circuit).await?;
+        let (place, generation) = (self.keys.line.join(number), self.named().await?);
+        let key = self.likely_cut_key(circuit, inputs.len()).await?;
         Batch::check_count(&key, inputs.len())?;
         let json = Bytes::from(serde_json::to_vec(&inputs).expect("they are JSON"));
         let witness_bytes = json.len() as u64;
@@ -74,9 +75,23 @@ impl Client {
                 job => return Ok(Submitted { job: job?, witness_bytes }),
             }
         }
-        let calculator = self.calculator(circuit, &key).await?;
-        let work = (&calculator, inputs.into(), Arc::new(progress) as _);
-        self.calculate_and_send(circuit, (generation, number), key, work, options).await
+        let known = self.keys.calculators.lock().await.get(&circuit).cloned();
+        let inputs = Arc::<[Input]>::from(inputs);
+        let progress: OnProgress = Arc::new(progress);
+        let with = async |calculator| {
+            place.turn().await;
+            calculate(&key, calculator, inputs.clone(), progress.clone()).await
+        };
+        let batch = match known {
+            None => with(self.calculator(circuit, &key).await?).await,
+            // It is seldom replaced, so it runs while the service is asked.
+            Some(known) => {
+                let (digest, guess) = (known.digest, with(known).map(Ok));
+                let (current, batch) = tokio::try_join!(self.calculator(circuit, &key), guess)?;
+                if current.digest == digest { batch } else { with(current).await }
+            }
+        };
+        self.send_calculated(circuit, (generation, number), &key, batch?, options).await
     }
 
     /// Like [`Self::submit_inputs`], but the service calculates the witnesses, and checks them.
@@ -109,27 +124,29 @@ impl Client {
         options: SubmitOptions,
         progress: impl Fn() + Send + Sync + 'static,
     ) -> Result<Submitted, Error> {
-        let generation = self.named().await?;
-        let key = self.cut_key(circuit).await?;
+        let (place, generation) = (self.keys.line.join(number), self.named().await?);
+        let key = self.likely_cut_key(circuit, inputs.len()).await?;
         Batch::check_count(&key, inputs.len())?;
-        let work = (calculator, inputs.into(), Arc::new(progress) as _);
-        self.calculate_and_send(circuit, (generation, number), key, work, options).await
+        place.turn().await;
+        let batch = calculate(&key, calculator.clone(), inputs.into(), Arc::new(progress)).await?;
+        self.send_calculated(circuit, (generation, number), &key, batch, options).await
     }
 
-    async fn calculate_and_send(
+    async fn send_calculated(
         &self,
         circuit: Digest,
         place: (u64, u64),
-        key: Arc<CutKey>,
-        (calculator, inputs, progress): (&OwnCalculator, Arc<[Input]>, OnProgress),
+        key: &CutKey,
+        batch: Batch,
         options: SubmitOptions,
     ) -> Result<Submitted, Error> {
-        let once = async |progress| {
-            let batch = calculate(&key, calculator.clone(), inputs.clone(), progress).await?;
-            self.send(circuit, place, key.clone(), batch, sliced_here(options)).await
-        };
-        match once(progress).await {
-            Err(Error::Input(why)) if why == MISTAPED => once(Arc::new(|| ())).await,
+        tracing::debug!("the batch is calculated");
+        let (calculator, inputs) = batch.maker.clone().expect("it was calculated");
+        match self.send(circuit, place, batch, sliced_here(options)).await {
+            Err(Error::Input(why)) if why == MISTAPED => {
+                let batch = calculate(key, calculator, inputs, Arc::new(|| ())).await?;
+                self.send(circuit, place, batch, sliced_here(options)).await
+            }
             sent => sent,
         }
     }

@@ -25,6 +25,7 @@ mod fleet;
 mod generations;
 mod inputs;
 mod jobs;
+mod line;
 mod marks;
 mod plain;
 mod shards;

@@ -68,9 +68,9 @@ impl Client {
     ) -> Result<Submitted, Error> {
         // First, since any call may take minutes, and the tenant may write its next witness meanwhile.
         let (files, generation) = tokio::try_join!(biased; Source::open_all(files), self.named())?;
-        let key = self.cut_key(circuit).await?;
+        let key = self.likely_cut_key(circuit, files.len()).await?;
         let batch = Batch::open(&key, files).await?;
-        self.send(circuit, (generation, number), key, batch, options).await
+        self.send(circuit, (generation, number), batch, options).await
     }
 
     /// The tenant's uploads that have been neither submitted nor deleted, the stalest first.
@@ -92,7 +92,6 @@ impl Client {
         &self,
         circuit: Digest,
         (generation, number): (u64, u64),
-        key: Arc<CutKey>,
         batch: Batch,
         options: SubmitOptions,
     ) -> Result<Submitted, Error> {
@@ -109,8 +108,15 @@ impl Client {
         let (mut openings, mut retries) = (0, self.transport.retries());
         loop {
             openings += 1;
-            let open = self.change(generation, (Method::POST, "/v1/uploads"), |it| it.json(&new));
-            let upload = match open.await? {
+            let open =
+                || self.change(generation, (Method::POST, "/v1/uploads"), |it| it.json(&new));
+            let (current, mut opened) = tokio::join!(self.cut_key(circuit), open());
+            let key = current?;
+            // The circuit may have been registered again just now.
+            if opened.as_ref().is_err_and(|it| it.code() == Some(ErrorCode::NotFound)) {
+                opened = open().await;
+            }
+            let upload = match opened? {
                 Submission::Job(job) => return Ok(Submitted { job, witness_bytes: 0 }),
                 Submission::Upload(upload) => upload,
             };

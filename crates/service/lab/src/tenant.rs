@@ -211,6 +211,8 @@ impl Tenant {
     /// Its second half.
     pub async fn await_proof(&self, sent: Sent) -> Result<Proved> {
         let Sent { number, public, due, witness_bytes, acknowledged_after } = sent;
+        let proof = self.client.await_proof(number).await;
+        let fetched_after = due.elapsed();
         let status = self.client.wait(number).await?;
         if status.state != JobState::Published {
             bail!(
@@ -218,8 +220,7 @@ impl Tenant {
                 status.failure.map_or("skipped".into(), |failure| failure.reason)
             );
         }
-        let proof = self.client.proof(number).await?.proof;
-        let fetched_after = due.elapsed();
+        let proof = proof?.proof;
         let (key, decoded) = (self.key.clone(), Proof::from_bytes(&self.key, &proof)?);
         tokio::task::spawn_blocking(move || verify(&key, &public, &decoded)).await??;
         Ok(Proved { status, proof, witness_bytes, acknowledged_after, fetched_after })

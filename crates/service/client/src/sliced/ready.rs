@@ -51,8 +51,8 @@ impl Client {
         if options.slicing != Slicing::Direct {
             options.slicing = Slicing::Client;
         }
-        let (generation, key) = (self.named().await?, self.cut_key(circuit).await?);
+        let generation = self.named().await?;
         let batch = Batch::ready(witnesses, public, Box::new(slices));
-        self.send(circuit, (generation, number), key, batch, options).await
+        self.send(circuit, (generation, number), batch, options).await
     }
 }
