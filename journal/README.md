@@ -66,6 +66,7 @@ Several cite `scripts/figures`, which was last in adb0a20.
 | [lean-workers](lean-workers.md) | What does a worker spend beyond the chunk function? |
 | [witnesses-abreast](witnesses-abreast.md) | How are a batch's witnesses sliced together? |
 | [interleaved-witnesses](interleaved-witnesses.md) | How do a tape's values reach the slicer, and what does each interface take? |
+| [two-cores](two-cores.md) | What must a small tenant do before its workers can begin? |
 
 ## The service
 

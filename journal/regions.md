@@ -48,3 +48,24 @@ A standby was no nearer until etcd's leadership had left, since its probe went t
 That is within the noise of the earlier runs, and **the aim is still missed.** Each plea, the offer and the heir's name take two calls to etcd, and each of those crosses the slow links once or twice.
 
 `bench --regions-ms 45` has one round trip for all pairs, since a proxy in front of a member cannot tell which other member calls. There a lone tiny batch took 1.5 s, against 0.27 s in one region. When the leader's region froze, no proof came for 6.1 s, and the slowest batch took 8.5 s.
+
+## With a region lost
+
+Each of `deploy/bench-target`'s machines was a network namespace, with the regions 30, 45 and 60 ms apart and the workers and tenants 20 ms from each. One region's packets were dropped for 40 s. Batches were tiny, at two a second on 16 real workers.
+Each column is one run, at load averages of 120 to 200, so only large differences count. The first is of 97384387.
+
+| seconds for a batch | before | after | after, with a standby's region lost |
+|---|---|---|---|
+| In one region | 0.7 | 1.2 | 1.9 |
+| In three | 1.9 | 3.4 | 2.5 to 2.8 |
+| With one lost, once that has settled | **4.3 to 4.7** | **2.1** | 2.1 to 2.8 |
+| The slowest | 7.8 | 8.5 | 4.5 |
+| The longest time with no proof | 5.3 | 5.4 | 2.3 |
+
+**etcd's leadership was never drawn while a member was silent,** since each look waited for all three. So for the whole loss a commit crossed twice, and a mere read took 250 ms. Silent members are now passed over. The move comes 7.5 s after the new leader's start, since each look waits 2 s for the silent one.
+We do not know why the second column's three regions were so slow. The machine was at its busiest then.
+
+**A read waits for the commit in flight, and then for its own.** A batch had five such calls outside its barriers, one after another, and one more inside the opening of its upload. The client now asks for the cut key beside the opening, and gets its proof in one call, and the opening waits once.
+So the benchmark's times no longer include a second call for the proof, which took 30 ms in one region.
+
+**Nothing hung on the silent region,** except a new worker's first key. It waits about 3 s for the silent standby, and then leaves that alone. When we replaced all 16 workers at once, two batches took 5 s.
