@@ -23,6 +23,8 @@ The operating system had 4%, of which page faults were 1.5. Hashing, decoding, s
 | The same with IFMA, once | 0.91 | 0.88 | |
 | In a lone job's chunks of 2^9 rows, once: AVX2; IFMA | 0.95; 0.99 | not run; 1.00 | |
 
+With [the new order of the product](scheduled-products.md) too, three real workers proved nine batches of `payments` for 4.24 µs a row, where they had taken 5.59. A worker's peak rose from 175 to 229 MiB, and a chunk's replies fell from 107 to 88 KB. That is one run of each, side by side on the busy machine.
+
 ### Barriers
 
 | widths of the grids | barriers | points a row | `rounds` of `payments`, ms |
