@@ -31,11 +31,14 @@ These are core-seconds in a program that keeps its client, on two cores with AVX
 - **Montgomery's form** was [rejected before](interleaved-witnesses.md#what-lost-or-was-not-built), since short values could not be told. But the tape knows most of them as integers, and bits can be compared. A witness that is read by itself now takes a reduction for each long value. We did not time that.
 - **The client no longer waits for the cut key or the calculator** if it has them from the last batch. It asks while it calculates and opens the upload, and starts again if the calculator has changed. Each such read waited for a commit: 30 ms in one region, and 90 in [three](regions.md#with-a-region-lost).
 - **Batches take turns.** A burst, or a change of leader, made all waiting batches calculate at once, with 0.7 GB each. Now the two lowest do on up to five cores. None waits for a later one, which the service might refuse until the earlier has come.
-- **A first batch has no tape.** Its trace had the lowest priority, so on two cores with a queue it would have had under 2% of one, and needed minutes. A user's machine now traces at the usual priority, and a tape that arrives takes the rest of the batch. We forced that order in a test, and did not time it.
+- **A first batch has no tape.** Its trace had the lowest priority, so on two cores with a queue it would have had under 2% of one, and needed minutes. A user's machine now traces at the usual priority, and a tape that arrives takes the rest of the batch. A test forces that order.
+  **The first batch itself is no quicker.** In one run each it took 18.9 core-seconds before and 18.2 after, since the trace now competes with it. Only the batches behind it can gain.
+
+The command pays for fresh pages and for reading the tape each time. In three turns of `submit --input` on those two cores, 97384387 took 1.87, 1.74 and 1.91 core-seconds, and this 1.63, 1.37 and 1.50. The machine was too busy for elapsed times, so **what the overlap gains a whole batch is not measured here.**
 
 ## What is left
 
-`payments` is about 2.4 times the roofline. A third of the check and of the tape is converting vectors to and from words.
+In a program, `payments` is about 2.4 times the roofline. Products are only a quarter of its profile. Most of the rest converts, copies and adds vectors.
 
 | option | why not |
 |---|---|
