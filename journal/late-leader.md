@@ -91,6 +91,15 @@ A batch waits only while its tenant's earlier ones move on at least every 30 s. 
 
 **The first version held nothing back.** It took cores that neighbours of low priority used for free ones, as the rule for making way does. With 250 taped workers and 14 tenants at 4 batches a second, on two cores at a load average of 200, the leader got 0.3 to 0.7 cores and thought that it had room for 0.7 to 1.7. Its calls waited up to 0.6 s, 118 jobs were in hand, and it grew to 1,614 MiB. The old build, beside it, had 93 and 1,384. Only idle cores now count.
 
+| the same load, one run each, side by side, at a load average of 190 | before | after |
+|---|---:|---:|
+| The most jobs that were acknowledged and unproved | 81 | 58 |
+| The leader's most MiB | 1,198 | 953 |
+| Proofs a second, in 41 s of backlog | 1.6 | 1.8 |
+| The leader's core-seconds for a proof then | 0.35 | 0.33 |
+
+These are readings every 8 s. The old build's backlog and memory rose until the batches ended. The leaders got 0.6 cores, and the neighbours moved that more than the load did, so **the rate at twice the capacity is still not known as a share of the peak.**
+
 ## What failed
 
 - **Slack from the 88th percentile of lateness** gained as much. But an eighth of the workers could then have put off every hedge by a second, and escaped their penalties. The median needs half of them.

@@ -80,7 +80,17 @@ A leader that has a standby now stores no bodies as it hands over. A worker that
 | After | 0.47 | 1.04 | 1.36 |
 
 That is `simulate-fleet --scenario failover --jobs 3 --workers 64 --chunks 512 --log-chunk 15`, in virtual time. With 128 chunks most replies lie in their records, and one job of five gained 0.1 s.
-**The gain on real processes is not measured.** The same trace with the change ran at load averages of 200 to 400, where a job with no fault took 15 s.
+
+On real processes both builds ran side by side, once, with 250 taped workers at 2.5 batches a second. The load average was 220, and both fell behind, so **this shows a gain and not its size on a quiet machine.**
+
+| seconds after the blow: before; after | a kill | SIGTERM | a kill |
+|---|---|---|---|
+| The old leader has resigned | | 1.1; 0.2 | |
+| Another leads | 0.9; 1.3 | 1.8; 0.6 | 0.7; 0.8 |
+| 98% of the workers have joined | 1.4; 1.9 | 2.6; 1.2 | 0.9; 1.0 |
+| Half of the inherited jobs have new work | 4.3; 3.7 | | 2.7; 2.3 |
+| All have | 5.9; 5.1 | | 4.0; 3.0 |
+| The longest time with no proof, within 15 s | 10.3; 6.5 | 7.1; 4.4 | 7.1; 2.9 |
 
 **What is left.** A kill is noticed after 0.5 s, which is two heartbeats. A shorter wait would let a standby that only lacks a route to the leader unseat it. Opening a term took 0.2 s at best. The hello and the replies each take a round trip of the farthest worker, and new jobs still wait 0.3 s for quiet.
 With workers 180 ms away, a handover thus takes at least 0.6 s before a proof's last computation. **So the aim of 0.5 s cannot be met** unless workers greet a standby before it leads.
