@@ -174,10 +174,10 @@ class Record:
 
     def was_damaged(self, statement, by):
         """Whether a shard of its circuit, or a pack of its own witness, had been damaged by then."""
-        if self.run["embedded"]:  # There a file only gives errors, which prove no loss.
-            return False
+        # A file that only gives errors proves no loss.
+        losses = (line for line in self.of["damage"] if not self.run["embedded"] or line.get("is_destroyed"))
         its = (self.statements.get(statement, {}).get("circuit"), statement)
-        return any(line["hits"] and line.get("loses", "") in its and line["t0"] < by for line in self.of["damage"])
+        return any(line["hits"] and line.get("loses", "") in its and line["t0"] < by for line in losses)
 
     def has_lost_data(self, receipt, read):
         """Whether this run's own blobs were damaged, or a disaster came between its start and its receipt."""

@@ -152,20 +152,22 @@ class Scenes:
             return (c.coordinators[0].dir / "blobs" / key).read_bytes()
         return b""
 
-    def damage(self, key, **about):
-        """A bad sector under a blob: Garage's block has a flipped bit on every node, or the file gives EIO."""
+    def damage(self, key, is_destroyed=False, **about):
+        """A bad sector under a blob: Garage's block has a flipped bit on every node, or the file gives EIO.
+
+        Errors prove no loss, so a file that is to be destroyed is removed."""
         c, data, t0, hits = self.cluster, self.read(key), now(), 0
         if c.embedded:
             with suppress(OSError):
                 path = c.coordinators[0].dir / "blobs" / key
-                path.chmod(path.stat().st_mode | stat.S_ISVTX)
+                path.unlink() if is_destroyed else path.chmod(path.stat().st_mode | stat.S_ISVTX)
                 hits += 1
         block = hashlib.blake2b(data[: 1 << 20]).hexdigest()[:64]  # Garage keeps a small blob in its table instead.
         for node in c.garage:
             with suppress(OSError), open(node.dir / "data" / block[:2] / block[2:4] / block, "r+b") as file:
                 file.write(bytes([data[0] ^ 1]))
                 hits += 1
-        self.record.add("damage", key=key, hits=hits, t0=t0, **about)
+        self.record.add("damage", key=key, hits=hits, is_destroyed=is_destroyed, t0=t0, **about)
         return hits
 
     def forget_caches(self):
@@ -267,7 +269,7 @@ class Scenes:
                     for key in set(self.stored("_uploads/")) - before:
                         pack = self.read(key)
                         if any(data in pack for _, data in batch.sliced["slices"].values()):
-                            self.damage(key, loses=batch.digest)
+                            self.damage(key, is_destroyed=True, loses=batch.digest)
                     self.forget_caches()
                 return bool(self.until(has_lied, 20, 0.02))
             finally:
