@@ -472,6 +472,7 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [Streams of events that nobody read filled the leader](unread-events-fill-the-leader.md)
 - [One unreadable copy stopped `backup` and `restore`](unreadable-copy-stops-a-restore.md)
 - [One unreadable key or pack stalled all of a tenant's audits](unreadable-input-stalls-audits.md)
+- [A witness that gives errors holds up its twins](unreadable-witness-holds-its-twins.md)
 - [One unreadable pack stopped a tenant's spans](unreadable-witness-stops-spans.md)
 - [An answer to a lot was forgotten if its leader died before recording it](unrecorded-lot-is-forgotten.md)
 - [`up` and `demo` led on production's stores](up-joins-production.md)

@@ -23,3 +23,9 @@ Empty folders are enough to explain that. Garage never removes a block's folder,
 A worker's `earnings.jsonl` also grows, by 2.3 KiB a job, which is just within what the soak takes for noise. The manual now lists both. We did not change the soak.
 
 **Test.** `a_connection_that_is_no_longer_used_…` in the store's `blobs/link.rs`, and `scripts/soak`, outside CI.
+
+## A third run, on 97384387
+
+The load was between 35 and 230, and other work shared the disk. All 2,880 proofs verified, and blame was exact. Seventeen quantities failed.
+After 23 minutes Garage refused writes for a minute or more, while etcd reported a slow disk. The leader made way, and the service fell at least 134 jobs behind. The former leader then counted as a follower, with 205 MiB, and proven workers rose from 1,450 to 2,670 under the new one.
+If the samples end before that, nine quantities still fail, as the median job had slowed from 0.5 to 2.8 s. With no backlog the leader had 200 MiB after 6 minutes, 190 after 12 and 285 after 22. **So this run does not rule out a leak.**
