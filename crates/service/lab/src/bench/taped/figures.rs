@@ -33,6 +33,7 @@ pub struct Figures {
     upload_s: [f64; 3],
     /// Likewise, for those with a failed attempt.
     spoiled_s: [f64; 3],
+    /// In the whole run.
     spoiled: usize,
     /// Of the batches before.
     slowest_cold_s: f64,
@@ -100,7 +101,7 @@ impl Figures {
             latency_s: latency(&settled),
             upload_s: spread(Sample::of(settled.iter().copied(), |it| it.upload_s)),
             spoiled_s: latency(&spoiled),
-            spoiled: spoiled.len(),
+            spoiled: jobs.iter().filter(|job| job.had_failed_attempt()).count(),
             slowest_cold_s: latency(&cold)[2],
             limit_per_s: cores / reel.asked.batch_core_s,
             phases: Phases::of(traced.collect(), &limits),
