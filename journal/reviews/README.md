@@ -598,3 +598,7 @@ These held:
 - **Stores.** 36 backups under load ended well, and the nine that were restored were whole. Three upgrades of etcd under writes lost none of 1,256 keys.
 
 Not run: the halo2 importer, S3 behind TLS, systemd and Helm.
+
+## The product in assembly, kept sums and late checks
+
+[A tester](assembly-sums-and-late-checks.md) ran mixed kernels, mixed builds and false witnesses on b7e06f56, and found no wrong answer.
