@@ -262,6 +262,7 @@ Several cite `scripts/figures`, which was last in adb0a20.
 | [rows-kernels-and-width](reviews/rows-kernels-and-width.md) | Did gnark's fewer rows, the quicker chunk and width give any false proof or differing answer? |
 | [leader-and-stores](reviews/leader-and-stores.md) | What did an independent test find in takeovers, keys from standbys, the archive and a slow store? |
 | [asking-ahead](reviews/asking-ahead.md) | Does blame stay exact when it asks for wires during a replay? |
+| [assembly-sums-and-late-checks](reviews/assembly-sums-and-late-checks.md) | Do the product in assembly, kept sums and slices before checks change any answer? |
 | [promises](reviews/promises.md) | Do the promises hold in every mode of their check, and which have none? |
 
 ## Bugs

@@ -8,7 +8,7 @@ A tester who wrote none of it read and ran b7e06f56, beside 97384387 and 507f417
 - Each bound in `column.rs`, `routines.rs` and `limbs.rs` was worked out again by hand, and holds. The closest is 7.96u of 8u. The registers, the stack's alignment and the spills were read too.
 - The assembly was called directly and compared with big integers: 32 million products over both fields, with limbs at and near `±(u + 4)`, and a third as many sums of products and small integers. Every result was right and tight.
 - The kernels compile for aarch64 Linux and x86-64 macOS. That was with Rust 1.94 and `cold_path` enabled, and nothing was run there.
-- Twelve benchmarks covered all eight kinds of circuit, with markets, liars and a failover of two cells. Workers and coordinators had different kernels, different builds or both. All 75 proofs verified, the 59 that `--check-local` allows were equal, and blame was exact.
+- Twelve benchmarks covered all eight kinds of circuit, with markets, liars and a failover of two cells. Workers and coordinators had different kernels, different builds or both. All 80 proofs verified, the 64 that `--check-local` allows were equal, and blame was exact.
 
 ## [The prover](../around-the-msms.md)
 
