@@ -24,3 +24,12 @@ That fix knew a deployment only by a receipt of its first history. A backup from
 | A worker's note of a later run, whose receipt the books have | A worker that has not served that cell since would still lose. |
 
 **Test.** `a_payslip_counts_though_no_receipt_of_the_first_history_is_left`. It was a test of the books alone, which cannot know this. It now has a real market, service and chain.
+
+## Still open
+
+A backup from before a cell was added does not list that cell, and one that is added again gets a new id. So nothing names its deployment to rebuilt books, and what was paid for its runs comes out of later pay. 97384387 has this too.
+The worker's claim stands only once the service has a cell of that number again. Until then it lists the run as without a receipt. A backup after each new cell avoids all this.
+
+A fix needs the service's id in a worker's notes, which is a change of format.
+
+**Test.** `a_payslip_counts_though_its_cell_was_added_after_the_backup`, which is expected to fail.

@@ -115,6 +115,55 @@ async fn lose_every_receipt_and_the_books(cell: usize) {
     assert_eq!(said["collected"], json!(each.to_string()));
 }
 
+/// See journal/bugs/lost-history-is-another-services.md.
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn a_payslip_counts_though_its_cell_was_added_after_the_backup() {
+    let dir = Scratch::new();
+    let stage = without_judges(&dir).await;
+    let member = stage.enrol("worker").await.unwrap();
+    let _worker = stage.start(&member, None).unwrap();
+    stage.cluster.coordinators[0].process.kill();
+    maintain(&stage, "backup --out").await;
+    prove_in_a_new_cell(&stage).await;
+    let lost = stage.tally().await.unwrap()[&member.address];
+    assert_eq!(stage.collect(&member, lost).await.unwrap(), lost);
+    await_notes(&member, "\"receipt\":0", 1).await;
+    stage.market.kill();
+    restore(&stage).await;
+    fs::remove_dir_all(dir.path().join("market")).unwrap();
+    stage.prove(0).await.unwrap();
+    let later = stage.tally().await.unwrap()[&member.address];
+    stage.market.restart().unwrap();
+    stage.collect(&member, later).await.unwrap();
+    stage.run("stake collect --dir worker", &member.owner).await.unwrap();
+    let paid = stage.contract.paid(member.address).await.unwrap();
+    assert_eq!(paid, lost + later, "known issue: it comes out of later pay");
+}
+
+/// Adds cell 2, and returns once a new tenant's batch has a receipt there.
+async fn prove_in_a_new_cell(stage: &Stage) {
+    let run = async |words: &str| stage.run(words, &stage.payer).await;
+    stage.operator.add_cells(3).await.unwrap();
+    let (feed, mut tenant) = (stage.operator.in_cell(2), String::new());
+    // A cell gets no tenant until cell 0 has heard of its load.
+    for newcomer in 0.. {
+        assert!(newcomer < 100, "the new cell gets no tenant");
+        let added = run(&format!("token add --tenant new-{newcomer}")).await.unwrap();
+        tenant = format!("--cache cache --token {}", added["token"].as_str().unwrap());
+        let cells = format!("cells {tenant}");
+        until("its token counts", async || run(&cells).await.and(Ok(true))).await.unwrap();
+        if run(&cells).await.unwrap()[0]["cell"] == 2 {
+            break;
+        }
+    }
+    run("generate --kind random --gates 1024 --out new").await.unwrap();
+    let circuit = run(&format!("register --circuit new/circuit {tenant}")).await.unwrap();
+    let job = format!("--circuit {} --batch 0", circuit["id"].as_str().unwrap());
+    run(&format!("submit {job} --witness new/0.wtns {tenant}")).await.unwrap();
+    until("it has a receipt", async || Ok(!feed.receipts(0).await?.is_empty())).await.unwrap();
+}
+
 async fn lose_the_books_too(whole_history: bool) {
     let dir = Scratch::new();
     let stage = without_judges(&dir).await;
