@@ -264,6 +264,7 @@ Several cite `scripts/figures`, which was last in adb0a20.
 | [asking-ahead](reviews/asking-ahead.md) | Does blame stay exact when it asks for wires during a replay? |
 | [assembly-sums-and-late-checks](reviews/assembly-sums-and-late-checks.md) | Do the product in assembly, kept sums and slices before checks change any answer? |
 | [promises](reviews/promises.md) | Do the promises hold in every mode of their check, and which have none? |
+| [deleted-blocks-and-pay](reviews/deleted-blocks-and-pay.md) | Can Garage delete a needed block while a node is away, and do rebuilt books pay in full? |
 
 ## Bugs
 
