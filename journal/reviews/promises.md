@@ -1,7 +1,7 @@
 # The promises, in every mode of their check
 
 Somebody who wrote none of the service compared [the list](../../tests/promises/promises.md) with the brief and the manual, and ran the check. The machine's load was between 40 and 300.
-**No proof was wrong, no job was lost, and no honest worker was convicted.** Three runs failed.
+**No proof was wrong, no job was lost, and no honest worker was convicted.** Four runs failed.
 
 ## Finds
 
@@ -10,6 +10,7 @@ Somebody who wrote none of the service compared [the list](../../tests/promises/
 | [A witness that gives errors holds up its twins and their receipts](../bugs/unreadable-witness-holds-its-twins.md). That broke P50, P54, P71 and P76. | Open. |
 | On the embedded store, the scene for P117 made a pack give errors, and never destroyed it. The job waited as the manual says, which broke P8, P54, P60, P71 and P117. | The check's mistake. It now removes the file, and only such a file excuses `witness_lost`. |
 | [The checker took a read of one cell's verdicts for another's](../bugs/checker-misses-a-destroyed-verdict.md#with-several-cells), and reported P41, P42 and P44. | The check's mistake, and mended. |
+| A convict logged a request for a span that no list had shown until a second after its ban, which broke P40. It was paused from before the ban, and its session was closed at the ban, with no later one. | Probably the check's mistake: a span's first step can be asked before the span is shown. We did not establish when that span began. Not mended. |
 | [The soak failed](../bugs/soak-sees-two-counts-grow.md#a-third-run-on-97384387). | Open. It has still had no quiet machine. |
 | `scripts/check-dependencies` failed on five advisories, by RustSec's database of 1 January 2027. None has an upgrade that we could get. | One was in the code that signed the relay's and the market's transactions, so libsecp256k1 now does. `deny.toml` excuses each, with its reason. |
 
@@ -47,6 +48,7 @@ A is 97384387. B is an unmerged build of f11fa7d6's branch, so it asks for all o
 | B | `--seed 306239 --minutes 2 --pace 2 --faults plain,rewinds` | 42,704 | 1,205 | 84 | none |
 | B | `--seed 529583 --minutes 1.5 --pace 2 --no-mark-lag` | 38,140 | 1,397 | 84 | none |
 | B | `--seed 642993 --minutes 2 --upgrade-from` 507f417b | 41,445 | 1,162 | 44 | none |
+| B | `--seed 70087`, with the check and the Garage of c745c1b5 | 72,837 | 2,241 | 91 | **P40** |
 
 Seventeen earlier starts failed in their set-up, for a file that our copy of the check lacked. Two more were stopped after a minute, unjudged, since three at once took too many cores.
 Scenes are drawn until a promise has one case, so a short run plays only one kind of passing error. Name each with `--only`.
