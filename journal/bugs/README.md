@@ -54,6 +54,7 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [The checker blamed a drain that a new leader had forgotten](checker-misses-a-calm-handover.md)
 - [The check of the promises took a destroyed verdict for none](checker-misses-a-destroyed-verdict.md)
 - [`Circuit::first_failure` refused a true witness](checker-refuses-a-true-witness.md)
+- [The checker took an old order to a convict for a new one](checker-takes-an-old-order-for-a-new-one.md)
 - [After a restore, a claim stood for work that the contract had paid](claim-for-what-the-contract-paid.md)
 - [A market paid a claim, and then the receipt of the same run](claim-paid-twice.md)
 - [`claim` paid an unproved receipt again](claim-pays-an-unproved-receipt-again.md)

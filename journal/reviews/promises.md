@@ -10,7 +10,7 @@ Somebody who wrote none of the service compared [the list](../../tests/promises/
 | [A witness that gives errors holds up its twins and their receipts](../bugs/unreadable-witness-holds-its-twins.md). That broke P50, P54, P71 and P76. | Open. |
 | On the embedded store, the scene for P117 made a pack give errors, and never destroyed it. The job waited as the manual says, which broke P8, P54, P60, P71 and P117. | The check's mistake. It now removes the file, and only such a file excuses `witness_lost`. |
 | [The checker took a read of one cell's verdicts for another's](../bugs/checker-misses-a-destroyed-verdict.md#with-several-cells), and reported P41, P42 and P44. | The check's mistake, and mended. |
-| A convict logged a request for a span that no list had shown until a second after its ban, which broke P40. It was paused from before the ban, and its session was closed at the ban, with no later one. | Probably the check's mistake: a span's first step can be asked before the span is shown. We did not establish when that span began. Not mended. |
+| [The checker took an old order to a paused convict for a new one](../bugs/checker-takes-an-old-order-for-a-new-one.md), and reported P40. | The check's mistake, and mended. |
 | [The soak failed](../bugs/soak-sees-two-counts-grow.md#a-third-run-on-97384387). | Open. It has still had no quiet machine. |
 | `scripts/check-dependencies` failed on five advisories, by RustSec's database of 1 January 2027. None has an upgrade that we could get. | One was in the code that signed the relay's and the market's transactions, so libsecp256k1 now does. `deny.toml` excuses each, with its reason. |
 

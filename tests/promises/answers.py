@@ -388,12 +388,19 @@ class View:
             if read := next((read for read in reads if read.what and read.t1 < call["t0"]), None):
                 self.fail("P99", f"the verifying key of {call['circuit'][:8]} is no longer served", read, call)
 
-    def not_before(self, event):
-        """A time at which the job of a rogue's request did not exist yet, and the line that shows it."""
+    def not_before(self, event, since):
+        """A time at which a rogue's request had not been sent yet, and the line that shows it.
+
+        No list shows a span while its upload is open, though its wires are asked for. So the span's absence tells nothing
+        about those while the rogue stays paused from before `since`. That of the span before it still does."""
         job = event["tenant"], event["batch"]
         if not job[0].endswith(SPANS):
             return next(((call["t0"], call["n"]) for call in self.record.writes.get(job, ())), (0, 1))
-        absent = (each for each in self.seen.get(job, ()) if not each.job and 1000 * each.t0 < event["at_ms"])
+        node = self.record.workers.get(event["worker"], {}).get("node")
+        pauses = (line for line in self.record.of["fault"] if line["what"] == "pause" and node in line["nodes"])
+        woke = max((line["t1"] for line in pauses if line["t0"] < since and event["step"] == "wires"), default=0)
+        reads = [each for each in self.seen.get(job, ()) if each.t0 > woke] + self.seen.get((job[0], job[1] - 1), [])
+        absent = (each for each in reads if not each.job and 1000 * each.t0 < event["at_ms"])
         return max(((each.t0, each.n) for each in absent), default=(0, 1))
 
     def no_more_work(self, promise, worker, known, slack, cell=None):
@@ -404,7 +411,7 @@ class View:
         for event in self.record.logs.get(worker, ()):
             is_there = cell is None or self.record.home(event["tenant"]) in (cell, None)
             if is_there and event["event"] == "seen" and event["at_ms"] > known["t1"] * 1000:
-                at, sent = self.not_before(event)
+                at, sent = self.not_before(event, known["t1"] + slack)
                 if at > known["t1"] + slack and event["at_ms"] / 1000 < self.until:
                     return self.fail(
                         promise,

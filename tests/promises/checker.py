@@ -655,7 +655,7 @@ class Record:
             view.count("P104", call["n"], self.has_new_job(call["t1"], end))
             for event in self.logs.get(call["worker"], ()):
                 if event["event"] == "seen" and call["t1"] < event["at_ms"] / 1000 < end:
-                    at, sent = self.view.not_before(event)
+                    at, sent = self.view.not_before(event, call["t1"])
                     if at > call["t1"]:
                         what = f"{call['worker'][:10]} was drained, and got work for {event['tenant']}"
                         view.fail("P104", what, call, sent)

@@ -1,10 +1,11 @@
-"""How the checker judges second receipts, on feeds that are made by hand:  scripts/check-promises test"""
+"""How the checker judges second receipts and late orders, on records that are made by hand:  scripts/check-promises test"""
 
 import collections
 import json
 import unittest
 from types import SimpleNamespace
 
+from answers import NEVER, View
 from history import History
 
 FIRST, SECOND = "0f" * 16, "f0" * 16
@@ -58,6 +59,42 @@ class SecondReceipt(unittest.TestCase):
 
     def test_it_pays_no_convict_of_its_first(self):
         self.assertEqual(broken((FIRST, [(1, "unchecked")]), self.second, is_convicted=True), ["P52", "P52"])
+
+
+def broken_by_order(step="wires", pause=(9, 12), paused="worker0", absent=((5, 11),)):
+    """A ban is known at 10 s, and at 13 s the convict reads an order for span 5. `absent` has spans, with times."""
+    event = {"event": "seen", "worker": "convict", "tenant": "north.spans", "batch": 5, "step": step, "at_ms": 13_000}
+    record = SimpleNamespace(
+        cases=collections.defaultdict(set),
+        has_new_job=lambda *_: True,
+        logs={"convict": [event]},
+        of={"fault": [{"what": "pause", "nodes": [paused], "t0": pause[0], "t1": pause[1]}]},
+        workers={"convict": {"node": "worker0"}},
+    )
+    view = View(record, [])
+    view.until = NEVER
+    for span, at in absent:
+        view.missing({"who": "north.spans", "n": 2, "t0": at, "t1": at}, span)
+    view.no_more_work("P40", "convict", {"n": 1, "t1": 10}, 0)
+    return [each.promise for each in view.broken]
+
+
+class OrderForASpanThatWasNotShown(unittest.TestCase):
+    def test_its_wires_may_have_waited_for_a_paused_convict(self):
+        self.assertEqual(broken_by_order(), [])
+
+    def test_no_later_step_may(self):
+        self.assertEqual(broken_by_order(step="open"), ["P40"])
+
+    def test_nor_may_they_if_the_span_before_was_absent_too(self):
+        self.assertEqual(broken_by_order(absent=((4, 11), (5, 11))), ["P40"])
+
+    def test_only_its_own_pause_across_the_ban_counts(self):
+        for other in ({"paused": "worker1"}, {"pause": (10.5, 12)}, {"pause": (8, 9)}):
+            self.assertEqual(broken_by_order(**other), ["P40"], other)
+
+    def test_an_absence_after_the_pause_counts(self):
+        self.assertEqual(broken_by_order(absent=((5, 11), (5, 12.5))), ["P40"])
 
 
 if __name__ == "__main__":
