@@ -602,3 +602,7 @@ Not run: the halo2 importer, S3 behind TLS, systemd and Helm.
 ## The product in assembly, kept sums and late checks
 
 [A tester](assembly-sums-and-late-checks.md) ran mixed kernels, mixed builds and false witnesses on b7e06f56, and found no wrong answer.
+
+## Takeovers and held uploads
+
+[A tester](takeovers-and-held-uploads.md) killed leaders in a row and sent backlogs to a full one. It found a wrong refusal, which is fixed, and steps that are repeated.
