@@ -7,7 +7,7 @@ Somebody who wrote none of the service compared [the list](../../tests/promises/
 
 | what | what became of it |
 |---|---|
-| [A witness that gives errors holds up its twins and their receipts](../bugs/unreadable-witness-holds-its-twins.md). That broke P50, P54, P71 and P76. | Open. |
+| [A witness that gives errors holds up its twins and their receipts](../bugs/unreadable-witness-holds-its-twins.md). That broke P50, P54, P71 and P76. | A twin now mends a live job. The receipt after an ended one is open. |
 | On the embedded store, the scene for P117 made a pack give errors, and never destroyed it. The job waited as the manual says, which broke P8, P54, P60, P71 and P117. | The check's mistake. It now removes the file, and only such a file excuses `witness_lost`. |
 | [The checker took a read of one cell's verdicts for another's](../bugs/checker-misses-a-destroyed-verdict.md#with-several-cells), and reported P41, P42 and P44. | The check's mistake, and mended. |
 | [The checker took an old order to a paused convict for a new one](../bugs/checker-takes-an-old-order-for-a-new-one.md), and reported P40. | The check's mistake, and mended. |

@@ -33,6 +33,7 @@ pub struct RunSpec {
 }
 
 /// What a live job reads from the blob store.
+#[derive(Clone)]
 pub struct JobInputs {
     /// What the job proves.
     pub statement: Statement,

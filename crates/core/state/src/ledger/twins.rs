@@ -9,6 +9,7 @@ use super::{Ledger, quota::WINDOW};
 use crate::{
     proofs::Proved,
     records::{JobRecord, Stage, Statement},
+    spec::JobInputs,
 };
 
 impl Ledger {
@@ -24,6 +25,24 @@ impl Ledger {
         let mut uploads = self.uploads_of(tenant).into_iter();
         uploads.any(|(_, upload)| upload.batch != batch && upload.statement == statement)
             || self.live_twin(tenant, statement).is_some()
+    }
+
+    /// Each running job whose witness has one of these blobs, with each follower that has the same
+    /// witness in a folder of its own.
+    pub fn twins_to_mend(&self, blobs: &BTreeSet<String>) -> Vec<(JobInputs, JobInputs)> {
+        let mut pairs = Vec::new();
+        for (name, tenant) in &self.tenants {
+            let those = |follows: bool| {
+                let jobs = tenant.live().filter(move |(.., job)| job.follows == follows);
+                jobs.filter_map(|(_, batch, _)| self.inputs_of(name, batch))
+            };
+            for job in those(false).filter(|job| blobs.iter().any(|it| job.has_in_witness(it))) {
+                let is_same =
+                    |it: &JobInputs| it.statement == job.statement && it.witness == job.witness;
+                pairs.extend(those(true).filter(is_same).map(|twin| (job.clone(), twin)));
+            }
+        }
+        pairs
     }
 
     /// The first durable proof of a statement wins: other live jobs for it take the same bytes.

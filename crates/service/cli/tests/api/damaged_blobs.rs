@@ -181,6 +181,41 @@ async fn blobs_that_give_errors_keep_nobody_from_leading_and_are_mended_as_other
     service.proved(0, 0).await;
 }
 
+/// Batch 1 comes before the errors of batch 0's pack, or once they are named. Batch 0 is not sent again.
+async fn a_twin_mends_a_pack_that_gives_errors(comes_first: bool) {
+    let service = Service::start(Shape { workers: 0, ..MIXED }).await;
+    service.submit(0, 0).await.unwrap();
+    let upload = fs::read_dir(service.blob(keys::UPLOADS)).unwrap().next().unwrap().unwrap();
+    if comes_first {
+        service.submit(1, 0).await.unwrap();
+    }
+    service.cluster.coordinators[0].process.kill();
+    let [pack, copy] = a_pack_in(&upload.path());
+    [&pack, &copy].into_iter().for_each(|file| make_unreadable(file).unwrap());
+    service.cluster.coordinators[0].process.restart().unwrap();
+    service.cluster.fleet.add(vec![Role::Worker]).unwrap();
+    if !comes_first {
+        service.waits_for(0, pack.strip_prefix(service.blob("")).unwrap().to_str().unwrap()).await;
+        service.submit(1, 0).await.unwrap();
+    }
+    assert_eq!(service.proved(1, 0).await, service.proved(0, 0).await);
+    assert_eq!(service.alice.status(0).await.unwrap().tries, 1);
+    service.await_receipts(1).await;
+    let receipts = service.cluster.operator().unwrap().receipts(0).await.unwrap();
+    let runs = receipts.iter().map(|it| (it.receipt.receipt.batch, it.receipt.receipt.proved));
+    assert_eq!(Vec::from_iter(runs), [(0, true)]);
+}
+
+#[tokio::test]
+async fn a_twin_that_waits_already_mends_a_pack_that_gives_errors() {
+    a_twin_mends_a_pack_that_gives_errors(true).await;
+}
+
+#[tokio::test]
+async fn a_twin_that_comes_later_mends_a_pack_that_gives_errors() {
+    a_twin_mends_a_pack_that_gives_errors(false).await;
+}
+
 #[tokio::test]
 async fn a_sound_copy_is_served_before_the_errors_of_the_other_are_believed() {
     let service = Service::start(Shape { workers: 0, flags: "--recent-batches 1", ..MIXED }).await;

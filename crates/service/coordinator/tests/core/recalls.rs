@@ -186,6 +186,20 @@ async fn its_audit_holds_up_no_other_of_that_tenant() {
     assert_eq!(service.receipts(), 2);
 }
 
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn nor_the_receipt_of_a_later_batch_with_its_statement() {
+    let mut service = before_the_opening(Service::start(4).await).await;
+    service.holds = |task| matches!(&task.work, Work::Audit(it) if it.journal.record.batch == 0 && it.stand_in.is_none());
+    service.core.ledger(|l| l.cancel("tenant", 0)).unwrap();
+    service.fail_to_read(None, 1).await;
+    service.submit(1).await;
+    service.fail_to_read(None, 60).await;
+    assert!(service.is_proved());
+    let has_receipt = service.all_receipts().await.iter().any(|it| it.batch == 1);
+    assert!(has_receipt, "known issue: it waits for the audit of the cancelled run");
+}
+
 /// No doubt arises before the run ends, so only its audit finds that the witness is destroyed.
 #[tokio::test]
 async fn workers_keep_their_slices_for_the_audit_under_any_leader() {

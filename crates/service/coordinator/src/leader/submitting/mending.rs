@@ -1,7 +1,9 @@
 //! Errors prove no loss, so a job whose blob keeps giving them stays live. Its status names the blob.
 //! If that is part of its witness, the same submission is taken again, and its slices mend the job's own.
+//! So do those of a twin with the same witness, which would otherwise wait behind the job.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use shardproof_digest::Digest;
 use shardproof_protocol::Id;
@@ -14,6 +16,8 @@ use crate::records::{Cause, Manifest, Statement, Stored};
 use crate::spec::JobInputs;
 use crate::storing::StoredValue;
 use crate::task_error::TaskError;
+
+const BETWEEN_LOOKS: Duration = Duration::from_secs(2);
 
 impl Leader {
     /// The batch's inputs and those of its blobs that are unreadable, if it is live and there are any.
@@ -109,6 +113,37 @@ impl Leader {
         Ok(())
     }
 
+    /// Runs for as long as it is polled, since a twin may come before the errors or after them.
+    pub(crate) async fn mend_from_twins(&self) -> ! {
+        loop {
+            tokio::time::sleep(BETWEEN_LOOKS).await;
+            let bad = self.resources.blobs.unreadable();
+            if bad.is_empty() {
+                continue;
+            }
+            let pairs = self.peek(move |it| it.core.ledger(|l| l.twins_to_mend(&bad))).await;
+            let mut mended = None;
+            for (job, twin) in pairs.unwrap_or_default() {
+                if mended == Some(job.run) {
+                    continue;
+                }
+                match self.mend_from(&job, &twin).await {
+                    Ok(true) => mended = Some(job.run),
+                    Ok(false) => {}
+                    Err(error) => {
+                        tracing::warn!(run = %job.run, "a twin cannot mend its witness yet: {error}")
+                    }
+                }
+            }
+        }
+    }
+
+    /// Returns whether it could. Nobody has asked for this, so the job never makes way.
+    async fn mend_from(&self, job: &JobInputs, twin: &JobInputs) -> Result<bool> {
+        let Some(sent) = self.manifest_in(&twin.manifest).await? else { return Ok(false) };
+        self.write_again(job, twin.upload, &sent).await
+    }
+
     /// `None` if it is lost or unreadable.
     async fn manifest_in(&self, stored: &Stored) -> Result<Option<Manifest>> {
         match stored.salvage(&self.resources.blobs).await {
@@ -117,20 +152,27 @@ impl Leader {
         }
     }
 
-    /// Writes a job's witness again, from the same slices as they were `sent` to another upload.
+    /// For the same submission, taken again.
     pub(super) async fn mend_witness(
         &self,
         job: JobInputs,
         from: Id,
         sent: &Manifest,
     ) -> Result<()> {
+        match self.write_again(&job, from, sent).await? {
+            true => Ok(()),
+            false => self.make_way(job).await,
+        }
+    }
+
+    /// Writes a job's witness again, from the same slices as they were `sent` to another upload.
+    /// Returns whether it could, which takes the job's manifest.
+    async fn write_again(&self, job: &JobInputs, from: Id, sent: &Manifest) -> Result<bool> {
         let (blobs, folder) = (&self.resources.blobs, keys::upload(job.upload));
         if Stored::name(&folder, sent).0 == job.manifest {
             Stored::save(blobs, &folder, sent).await.map_err(unavailable)?;
         }
-        let Some(own) = self.manifest_in(&job.manifest).await? else {
-            return self.make_way(job).await;
-        };
+        let Some(own) = self.manifest_in(&job.manifest).await? else { return Ok(false) };
         let mut packs = BTreeMap::<Digest, Vec<_>>::new();
         for (own, sent) in own.slices.into_iter().zip(&sent.slices) {
             packs.entry(own.pack).or_default().push((own, keys::slice(from, sent)));
@@ -138,7 +180,7 @@ impl Leader {
         for (pack, slices) in packs {
             repack(blobs, &keys::pack(job.upload, pack), slices).await.map_err(unavailable)?;
         }
-        Ok(())
+        Ok(true)
     }
 
     /// Without its manifest, nothing says where the job's slices were. So its run makes way for one on
