@@ -434,6 +434,7 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [`stake status` failed while the market was down](status-needs-the-market.md)
 - [A service could be founded on a stock Garage](stock-garage-is-accepted.md)
 - [A coordinator that stopped saved only cell 0's last mark](stop-forgets-other-cells.md)
+- [A stopped standby gave up its last look at the bucket after a second](stopped-standby-gives-up-its-last-look.md)
 - [A stopped worker left the witness on its disk](stopped-worker-keeps-the-witness.md)
 - [Spools, granted URLs and failed registrations escaped the storage quota](storage-beyond-the-quota.md)
 - [Workers who fetched nothing put off the backstop's copies](strain-puts-off-copies-to-holders.md)

@@ -139,8 +139,13 @@ async fn a_standby_that_is_stopped_remembers_all_that_was_shown_until_then() {
     let mut tenant = service.cluster.tenant("alice").unwrap();
     tenant.urls.truncate(1);
     Client::new(tenant).unwrap().skip(0).await.unwrap();
+    // Its last look finds the bucket slow.
+    let nodes = &service.cluster.stores.as_ref().unwrap().garage;
+    nodes.iter().for_each(|node| node.freeze());
     standby.process.terminate();
     standby.process.thaw();
+    sleep(Duration::from_secs(3)).await;
+    nodes.iter().for_each(|node| node.thaw());
     eventually("its exit", async || !standby.process.is_running()).await;
 
     let stopped = service.stop().await;
