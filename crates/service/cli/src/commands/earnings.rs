@@ -72,7 +72,9 @@ type OwnCosts = BTreeMap<(u32, u32), u64>;
 
 pub fn run(Args { dir, signer, claim, all }: Args, output: Output) -> Result<Outcome> {
     let path = dir.join(RECORD_FILE);
-    let record = read_record(&path, u64::MAX);
+    // A worker begins its record with its first answer.
+    let is_new = !path.exists() && dir.join(IDENTITY_FILE).exists();
+    let record = if is_new { Ok(Vec::new()) } else { read_record(&path, u64::MAX) };
     let record = record.with_context(|| format!("cannot read {}; check --dir", path.display()))?;
     let worker = Identity::load(dir.join(IDENTITY_FILE))?.address();
     let (mut earnings, mut notes) = (Earnings::default(), Vec::new());

@@ -88,6 +88,14 @@ impl Rig {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_worker_that_has_had_no_work_has_earned_nothing() {
+    let rig = Rig::start(1, "", None).await;
+    assert!(!rig.folder.path(&format!("workers/0/{RECORD_FILE}")).exists());
+    assert_eq!(rig.earnings(0, 0, "")["earned"], 0);
+    rig.earnings(2, WORKERS, "");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn through_crashes_each_worker_sees_what_the_market_pays_and_has_no_claim() {
     const JOBS: u64 = 24;
     let rig = Rig::start(3, "--recent-batches 2", None).await;
