@@ -12,6 +12,7 @@ use shardproof_lab::cluster::Role;
 use shardproof_lab::damage::make_unreadable;
 use shardproof_protocol::api::{ErrorCode, FailureCode};
 use shardproof_prover::CutKey;
+use shardproof_store::StoreConfig;
 
 use crate::service::{MIXED, SMALL, Service, Shape, by, eventually};
 
@@ -377,6 +378,15 @@ async fn a_shard_that_s3_has_damaged_is_mended_from_the_leaders_cache() {
     // The client's slicing reads each shard through the leader.
     service.submit(0, 0).await.unwrap();
     blobs.put(&keys::key(shard), "damaged".into()).await.unwrap();
+    // The worker must meet the damage, and not a standby's copy, or that of a node that lags.
+    let leader = service.cluster.leader().await.unwrap();
+    let standbys = service.cluster.coordinators.iter().filter(|it| it.api != leader.api);
+    standbys.for_each(|standby| standby.process.kill());
+    for node in service.stores().s3 {
+        let own = StoreConfig { s3: vec![node], ..service.stores() }.open().await.unwrap().1;
+        let is_damaged = async || own.size(&keys::key(shard)).await.is_ok_and(|it| it == 7);
+        eventually("the damage on each node", is_damaged).await;
+    }
     service.cluster.fleet.add(vec![Role::Worker]).unwrap();
     service.proved(0, 0).await;
     eventually("the shard", async || blobs.get(&keys::key(shard), shard).await.is_ok()).await;

@@ -1,8 +1,10 @@
 //! Retiring a circuit frees its place and its shards, and loses nothing that was published.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use futures::FutureExt;
+use object_store::{ObjectStoreExt, limit::LimitStore, memory::InMemory, prefix::PrefixStore};
 use shardproof_coordinator::{backup::back_up, keys};
 use shardproof_digest::Digest;
 use shardproof_lab::cluster::Role;
@@ -10,7 +12,8 @@ use shardproof_lab::operator::check_evidence;
 use shardproof_protocol::api::ErrorCode;
 use shardproof_prover::CutKey;
 use shardproof_store::{Blobs, HighWaterMark};
-use tokio::sync::Notify;
+use tokio::sync::oneshot;
+use tokio::task::unconstrained;
 
 use crate::bad_input::r1cs;
 use crate::lone::OnS3;
@@ -145,24 +148,32 @@ async fn a_backup_lacks_nothing_though_the_next_leader_retires_its_circuit() {
     let (service, (metadata, blobs)) = (&site.service, site.config.open().await.unwrap());
     let sum = service.register_sum("alice").await;
     service.submit(0, 0).await.unwrap();
-    let (has_written, seen) = (Arc::new(Notify::new()), HighWaterMark::default());
-    let writes = has_written.clone();
-    let to = Blobs::in_folder(service.folder.path("backup")).unwrap();
-    let to = to.watched(move || writes.notify_one());
-    let mut backup = Box::pin(back_up(&*metadata, &blobs, &seen, &to));
-    tokio::select! {
-        biased;
-        () = has_written.notified() => {}
-        ended = &mut backup => panic!("{:?}", ended.err()),
-    }
+    // The target serves one request at a time, and a read that is never finished takes that turn.
+    // Not to poll the backup would also let its requests to the bucket time out.
+    let (target, other) = (Arc::new(LimitStore::new(InMemory::new(), 1)), "other".into());
+    target.put(&other, "".into()).await.unwrap();
+    let to = Blobs::simulated(Arc::new(PrefixStore::new(target.clone(), "backup")));
+    let ((send, first_write), seen) = (oneshot::channel(), HighWaterMark::default());
+    let send = Mutex::new(Some(send));
+    let to = to.watched(move || {
+        if let Some(send) = send.lock().unwrap().take() {
+            drop(send.send(unconstrained(target.get(&other)).now_or_never().unwrap().unwrap()));
+        }
+    });
     let stored_keys = async || blobs.list("keys").await.unwrap().len();
-    let before = stored_keys().await;
-    site.coordinator().process.restart().unwrap();
-    service.alice.retire(sum).await.unwrap();
-    // The collector has a round every three seconds.
-    tokio::time::sleep(Duration::from_secs(4)).await;
+    let retire = async {
+        let _turn = first_write.await.unwrap();
+        let before = stored_keys().await;
+        site.coordinator().process.restart().unwrap();
+        service.alice.retire(sum).await.unwrap();
+        // The collector has a round every three seconds.
+        tokio::time::sleep(Duration::from_secs(4)).await;
+        Ok(before)
+    };
+    let (backup, before) =
+        tokio::try_join!(back_up(&*metadata, &blobs, &seen, &to), retire).unwrap();
 
-    let copied = backup.await.unwrap().finish().await.unwrap();
+    let copied = backup.finish().await.unwrap();
     assert!(copied.lacking.is_empty() && copied.spared.is_empty(), "{copied:?}");
     eventually("the deletion", async || stored_keys().await < before).await;
 }
