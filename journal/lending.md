@@ -163,7 +163,7 @@ A cell *wants* enough cores for its load, and to clear its queue in fifteen seco
 
 1. Each cell gets an eighth of an even share, even when idle.
 2. A cell gets its tenants' reserved shares of the fleet, up to twice what it wants.
-3. Cells get what they want. If that is too much, each tenant with jobs counts equally. So one tenant's backlog takes only what the other cells do not want.
+3. Cells get a quarter more than they want, since barriers leave cores idle. If that is too much, each tenant with jobs counts equally. So one tenant's backlog takes only what the other cells do not want.
 4. Cells get twice what they want.
 5. By their load of the last five minutes, they get up to four times that, or what their largest jobs can use, or 64 cores.
 6. The rest is shared evenly, so that spare workers stay where their keys are used.

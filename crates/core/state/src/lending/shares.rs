@@ -2,12 +2,15 @@
 //!
 //! The fleet is poured out in rounds, each on top of the last: for reservations, for what is wanted, for
 //! comfort, by habit, and evenly. The second is fair between tenants, so a cell that
-//! asks for everything takes only what the others do not want.
+//! asks for everything takes only what the others do not need.
 
 use super::demand::Demand;
 
 /// An idle cell keeps so much of an even share, for the first steps of its next job.
 const FLOOR: f64 = 1.0 / 8.0;
+/// Barriers leave even a full cell's cores idle for about a fifth of the time, so it needs so many
+/// times the cores that it wants. See journal/bugs/backlog-slows-another-cell.md.
+const ENOUGH: f64 = 1.25;
 /// With so many times the cores that it wants, a cell's jobs seldom queue.
 pub(super) const AMPLE: f64 = 2.0;
 /// Habits that are far below this many cores count as equal.
@@ -23,7 +26,7 @@ pub(super) fn shares(demands: &[Demand], cores: f64) -> Vec<f64> {
         pour(&mut shares, &Vec::from_iter(demands.iter().map(weight_and_most)), cores)
     };
     round(&|it| (it.reserved, (it.reserved * cores).min(AMPLE * it.wanted)));
-    round(&|it| (f64::from(it.tenants.max(1)), it.wanted));
+    round(&|it| (f64::from(it.tenants.max(1)), ENOUGH * it.wanted));
     round(&|it| (it.wanted, AMPLE * it.wanted));
     round(&|it| (it.habit + LEAST_HABIT, it.width.max(LEAST_WIDTH).max(2.0 * AMPLE * it.habit)));
     // No cell has a use for these. If they followed the load, each cell would keep losing its keys.
@@ -77,8 +80,8 @@ mod tests {
 
     #[test]
     fn a_cell_that_asks_for_everything_takes_nothing_that_another_is_due() {
-        assert_eq!(of_160([1e9, 30.0, 10.0, 0.0].map(wanting)), [115, 30, 10, 5]);
-        assert_eq!(of_160([1e9, 90.0, 50.0, 10.0].map(wanting)), [50, 50, 50, 10]);
+        assert_eq!(of_160([1e9, 24.0, 8.0, 0.0].map(wanting)), [115, 30, 10, 5]);
+        assert_eq!(of_160([1e9, 72.0, 40.0, 8.0].map(wanting)), [50, 50, 50, 10]);
     }
 
     #[test]
