@@ -322,3 +322,10 @@ What to try, in this order:
 1. Cut the workers' CPU without IFMA. At 40 core-seconds a batch the fleet would be 60% busy. Twelve barriers [would give back 6 to 8%](workers-cpu.md), and a busy fleet could choose them. The rest must come from the MSM.
 2. Cut a batch's bytes and PUTs in the store: marks, and the two copies of each proof.
 3. Make a change of leader cost a busy cell less than 3 s.
+
+## The twelfth question
+
+A chunk now takes about three quarters of its earlier CPU without IFMA, by [a scheduled product](scheduled-products.md) and less work around the MSMs. A new leader asks for all of a run's lost replies at once. The model then has under 1% of a quarter's batches late.
+
+**With real links and hosts, does a quarter of the fleet now keep 99% within 10 s?** If it does, and the taped load too, the whole fleet follows. One machine cannot give 256 workers a core each.
+The same workers then answer two more questions that need a fleet: how long does a lone job of 2^25 gates take on 256, and what do batches lose if they start as JSON on tenants' machines of two cores?
