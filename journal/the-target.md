@@ -329,3 +329,8 @@ A chunk now takes about three quarters of its earlier CPU without IFMA, by [a sc
 
 **With real links and hosts, does a quarter of the fleet now keep 99% within 10 s?** If it does, and the taped load too, the whole fleet follows. One machine cannot give 256 workers a core each.
 The same workers then answer two more questions that need a fleet: how long does a lone job of 2^25 gates take on 256, and what do batches lose if they start as JSON on tenants' machines of two cores?
+
+## The thirteenth question
+
+The quarter holds, and the taped load too. **Does the whole target hold, with 1,000 real workers and three cells?** Only the whole fleet has its sessions, liars, keys and bytes at once.
+If it holds, the same machines take 30 batches a second, which one machine cannot: its 14 cores for coordinators stop at 19. The quarter's machines stay, and the rest are added.
