@@ -334,3 +334,8 @@ The same workers then answer two more questions that need a fleet: how long does
 
 The quarter holds, and the taped load too. **Does the whole target hold, with 1,000 real workers and three cells?** Only the whole fleet has its sessions, liars, keys and bytes at once.
 If it holds, the same machines take 30 batches a second, which one machine cannot: its 14 cores for coordinators stop at 19. The quarter's machines stay, and the rest are added.
+
+## The fourteenth question
+
+**With coordinators and stores in three regions, 30 to 60 ms apart, what does a full-size batch lose, and what does the loss of the leader's region cost?** One machine has shown it only with tiny batches.
+An eighth of the fleet and of the rate is enough, since the round trips do not depend on either.
