@@ -330,12 +330,78 @@ A chunk now takes about three quarters of its earlier CPU without IFMA, by [a sc
 **With real links and hosts, does a quarter of the fleet now keep 99% within 10 s?** If it does, and the taped load too, the whole fleet follows. One machine cannot give 256 workers a core each.
 The same workers then answer two more questions that need a fleet: how long does a lone job of 2^25 gates take on 256, and what do batches lose if they start as JSON on tenants' machines of two cores?
 
+**It does, on these hosts, and they had IFMA.** So these runs do not show what the new product gains, and the tenth question's miss is not answered. b7e06f56 ran on that question's layout, with all three outages. Every proof verified, and blame was exact.
+
+| | ready witnesses, 300 s | JSON inputs on two cores, 200 s |
+|---|---|---|
+| Batches; within 10 s | 1,152; all | 768; all |
+| Median; 99%; the slowest, s | 1.96; 4.18; 5.15 | 1.94; 3.94; 5.78 |
+| Until the acknowledgement, s | 0.40 | 0.68 |
+| The longest time with no proof, s | 1.7 | 2.3 |
+| The workers' core-seconds for a batch | 15 | 14 |
+| Liars; convicted | 7; 7 | 5; 4, with both who spoiled an attempt |
+
+Calculating costs a batch 0.3 s, but workers begin meanwhile. The circuits of the second column are compiled whole, and have up to 6% fewer rows. Its busiest tenant sent 0.57 batches a second, where the whole target's sends one.
+
+| ten lone jobs, on 256 workers | chunks | median; slowest, s | until the acknowledgement, s |
+|---|---:|---|---|
+| 16 stacked witnesses | 612 | 1.42; 1.65 | 0.49 |
+| One witness, row by row | 254 | **4.23;** 4.70 | 1.62 |
+
+**The second row misses its 2.5 s,** and a4579d1 took 3.9 s on other hosts. We did not run the two in turn. In its median job `wires` ended after 2.2 s, behind the tenant's slicing. The other nine barriers took 2 s on only the 128 near workers, with up to three chunks each.
+
 ## The thirteenth question
 
 The quarter holds, and the taped load too. **Does the whole target hold, with 1,000 real workers and three cells?** Only the whole fleet has its sessions, liars, keys and bytes at once.
 If it holds, the same machines take 30 batches a second, which one machine cannot: its 14 cores for coordinators stop at 19. The quarter's machines stay, and the rest are added.
 
+**The target holds, in the second of two runs.** All three are of b7e06f56, on AMD EPYCs with IFMA, with 16 tenants' machines.
+
+| | the first, with disks of 8 GiB | the second | 30 a second, for 120 s |
+|---|---|---|---|
+| Batches; verified; within 10 s | 4,500; 1,459; **32%** | 4,500; all; **all** | 3,600; 2,760 when we stopped; **15%** |
+| Median; 99%; the slowest, s | of those: 3.2; 11.6; 17.3 | 2.80; **5.96;** 9.86 | of those: 51; 123; 141 |
+| Over 6 s | | 44 | |
+| Tenants' 99th percentiles: least; median; most | | 3.6; 5.7; 9.9 | |
+| Spoiled, and their median | | 34; 5.2 s | |
+| The longest time with no proof, s | all after 120 | 0.87 | 2.4 |
+| Liars; convicted | 13; 12 | 32; 32 | 22; 22 |
+| Upload; `wires`; `open`; other barriers; between them, s | | 0.78; 0.55; 0.31; 0.89; 0.46 | 44; 0.68; 0.36; 1.24; 1.64 |
+| Busy cores: of the coordinators' 24; of a surviving store's 4 | | 10.2; 2.5 and 2.8 | in the first 20 s: 15.2; 3.2 to 3.4 |
+| Cores that hosts withheld, on average: a coordinator; a store; workers | | 0.4; 0.2; 1.3 at most | 0.7; 0.4; 3.2 at most |
+
+- **The first run's stores were too small, by our mistake.** We put them on volumes of 8 GiB, where [the manual](../docs/stores.md#when-a-store-is-full-or-slow) asks for three minutes of writes, or about 14 GB. Garage filled them after 95 s. The fault then killed one member of etcd, and a second died of its full disk two seconds later, so nobody could lead. The log's missing packs, as far as we traced one, had never been stored.
+- **The second run changed only the volume,** to the machines' own with 24 GB free, and kept its seed. That file system has no journal, so a sync may be cheaper. Its use rose for 75 s, and then stayed between 7.3 and 8.4 GB, also with a member dead.
+- **The harder 6 s is met with no margin.** 45 late batches would still have passed. The worst ten seconds were those in which the leader began to starve. It made way after 3.4 s, and its heir led 0.6 s later. After the kill, another led in 1.1 s.
+- **A batch takes 0.8 s longer than in the quarter.** Half of that is the upload, and most of the rest is between barriers. Both wait for the stores.
+- **At 30 a second uploads queue, and the stores are the likely cause.** With steal, their machines were 83 to 95% busy, and each took in 130 to 140 MB/s. Coordinators were at two thirds, and workers under half. We had expected the coordinators to fill first.
+- **That overload cost rate.** It made 24 proofs a second before the outages, and about 12 after them, which is less than the same two survivors had carried at the target. We did not trace that. A second store is the way to 30 that we have.
+
+[results/target](../results/target) has the runs, with each tenant's percentile. These two questions took 710 core-hours, of which the failed run took about 240.
+
 ## The fourteenth question
 
 **With coordinators and stores in three regions, 30 to 60 ms apart, what does a full-size batch lose, and what does the loss of the leader's region cost?** One machine has shown it only with tiny batches.
 An eighth of the fleet and of the rate is enough, since the round trips do not depend on either.
+
+**Three regions cost a batch 1.7 s, and 96.5% were within 10 s through the loss.** So both aims, 1.5 s and 99%, are missed. None took over 15 s. b7e06f56 ran with one cell and 128 workers with IFMA, at 1.92 batches a second for 280 s. Tenants were 20 ms from every region. All 537 proofs verified, and blame was exact.
+
+| due | | batches | over 10 s | median; slowest, s | until the acknowledgement, s |
+|---|---|---:|---:|---|---:|
+| 0 to 45 s | no delay between regions | 84 | 0 | 2.0; 3.1 | 0.66 |
+| 48 to 112 | 30, 45 and 60 ms | 122 | 0 | 3.7; 6.4 | 1.18 |
+| 112 to 130 | the leader's region falls silent at 120 | 39 | 6 | 7.8; 12.4 | 1.98 |
+| 130 to 239 | the other two, 45 ms apart | 212 | 0 | 4.5; 8.0 | 1.39 |
+| from 239 | it returns at 240 | 75 | **13** | 7.0; 13.6 | 1.52 |
+
+- **The loss was handled as planned.** Another region led after 3 s, and drew etcd's leadership 10 s later.
+- **The return cost more than the loss.** 25 s after it, the leader made way for a standby, and no proof came for 6.6 s. Our rule weighs the gain of a nearer leader, and not what the change costs across regions. With that one change left out, about 1% would have been late.
+- **The floor** is about fifteen commits of 30 to 45 ms, or 0.6 s. The median batch waited 1.2 s between its barriers.
+
+That took 28 core-hours.
+
+What to try, in this order:
+
+1. Run a quarter on hosts without IFMA, which decides whether the target holds there.
+2. Find why overloaded stores lose rate, and cut a batch's bytes in them. Then give 30 a second two stores.
+3. Across regions, keep a leader whose batches are on time, and make a change of leader take fewer round trips.

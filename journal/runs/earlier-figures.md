@@ -510,3 +510,48 @@ The fleet was 128 rented two-core workers of mixed speed, 20 to 180 ms away, wit
 | † A third collude, all with verified work | slowest 27.4 s | 30 s |
 | † Blame for one liar | 0.2 to 0.8 s, and 1.8 s once in 23 | 1 s |
 | † 2^28 gates as eight witnesses, with stragglers and a liar | 16.6 to 19.6 s, and 0.9 GiB a process | 30 s, and 4 GiB |
+
+## 0f6f0f0c against 80150ee and 0eb5191
+
+Each earlier commit ran in turn with the prover of 0f6f0f0c, three times, on 32 cores of an AMD Zen 3. 0eb5191 is the first version, and ran its own `shardproof bench`. Every proof verified.
+
+```
+shardproof-lab bench --binaries DIR --kind payments --gates 2^21 --workers 24 --network loopback --warmups 1 --clean-jobs 3 --jobs 3
+```
+
+| median (range) | 80150ee | 0f6f0f0c | 0eb5191, with `--kind random --gates 2^20` | 0f6f0f0c |
+|---|---|---|---|---|
+| A job, in seconds | 2.64 (2.57 to 2.64) | 0.88 (0.82 to 0.89) | 4.19 (4.04 to 4.36) | 1.63 (1.54 to 1.76) |
+| The limit, with all workers always busy | 1.57 | 0.34 | 2.93 | 0.99 |
+| The workers' core-seconds | 37.7 (36.1 to 37.8) | 8.1 (8.0 to 8.1) | 70.4 (70.4 to 74.5) | 23.6 (22.1 to 24.9) |
+| A worker's peak MiB | 58 (53 to 76) | 21 (17 to 22) | 149 (149 to 156) | 42 (39 to 48) |
+| The coordinator's peak MiB | 464 (439 to 466) | **731** (728 to 753) | 573 (569 to 577) | 543 (530 to 544) |
+| A proof's bytes | 6,112 | **7,456** | 5,856 | 5,856 |
+
+[The journal](against-80150ee.md) has an earlier comparison with etcd, Garage, the imitated internet and a backlog.
+
+## One cell, on separate machines
+
+These are single runs of a4579d1, on 256 such cores. [The journal](baseline-fleet.md) has the method.
+
+| `bench --join`, with `--kind payments` | result | aim |
+|---|---|---|
+| `--gates 2^25 --row-by-row`, one job at a time | **3.9 s**, of which the workers need 0.7 | 3 s |
+| The same with `--scenario market --rate 0.55`, and a killed leader | median **6.7 s**, slowest **15.9 s** | 4.5 s, 8 s |
+| `--gates 2^30 --witnesses 512`, with a liar and a straggler | 37 s, of which slicing takes 19 | 90 s |
+
+## One leader
+
+Jobs of 256 tiny chunks show the leader's own cost. These are three runs each of 15ad5f0, on 32 cores. 80150ee made 12.5 proofs a second with 64 workers, and 5.2 with 1,000, on another such machine and with a process for each worker.
+
+```
+shardproof-lab bench --kind random --network loopback --gates 2^11 --chunk-size 8 --tenants 12 --zipf 1 \
+    --warmups 1 --clean-jobs 1 --in-flight 12 --jobs 72 --workers 1000 --hive 63    # or --workers 64 --hive 4
+```
+
+| workers | proofs a second | the core thread, for a job |
+|---:|---|---|
+| 64 | 11.9 to 12.8 | 69 to 77 ms |
+| 1,000 | 9.6 and 11.1, and 4.8 on a starved host | 76 to 163 ms |
+
+At five such jobs a second on etcd and Garage, [the median wait between barriers](../garage-transactions.md) was 59 to 127 ms. After a killed leader, proofs came again within 3.8 s.
