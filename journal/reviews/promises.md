@@ -75,3 +75,15 @@ In the last two, the logs show 74 runs that asked ahead of their own verdict, si
 
 For a repeat of a deleted batch, the relay could read the contract's earlier statements before it gives up. But a truly wrong root would then cost a read of each at every restart. It would help neither spans nor a repeat that is the first kept batch, which can match its own old position.
 We did not build that. A feed that names repeats would serve all three, and needs a new field in stored jobs.
+
+## A second reader
+
+Somebody else read these changes to the check, and made [the runs after the last fixes](../runs/promise.md#after-the-last-fixes-on-ee2c799d). One of those reported P59 for keys that a tenant had deleted, and that check is not mended.
+
+| what | judgement |
+|---|---|
+| `was_convicted_unseen` | As strict. A read of another cell's feed says nothing of this one, and any read counts against a tenant whose cell is unknown. |
+| `was_damaged`, and the scene for P117 | They excuse `witness_lost` on the embedded store only for a file that was removed, which is what P76 says. Errors still excuse nothing. |
+| `doctor`'s cases for P44 | On the record of seed 70087, four are caught, and the harmless one raises no alarm. The case with two cells was only read. |
+| `deny.toml` | Its five exceptions fit the code. chrono's reason is incomplete: it also parses the dates of a call for usage. Licences and sources pass. The advisories were not run again, or read. |
+| The list | It has every promise of the brief and the README. P87's scenes slow, freeze and kill a worker, but none cuts one off. P40's row allows 5 s, and its check allows none. |

@@ -6,6 +6,48 @@ The machine had 32 cores, and was busy with other work. A run with no `--faults`
 Every commit that this page names under "With the fixes", but for 1d2e3f7, was a step on the way to 1d2e3f7 and is **not in the history**. So those runs cannot be repeated on the same code.
 7702f26+ is that step with the `deploy/` scripts of 51f2683.
 
+## After the last fixes, on ee2c799d
+
+Somebody who wrote none of the service ran six modes on b7e06f56, and then all 18 on ee2c799d, each once and with a fresh seed. The machine's load was between 100 and 420.
+**Seventeen of the 18 passed, and one reported P59.** They made 653,292 calls, and had 24,577 proofs verified and 937 verdicts.
+`D` stands for `bucket-rollback,etcd-lost,backup,both-back`.
+
+| commit | `scripts/check-promises` | calls | proofs verified | verdicts | broken |
+|---|---|---:|---:|---:|---|
+| b7e06f56 | `--seed 295827 --minutes 1.5 --faults large-lie,sitter` | 34,763 | 1,067 | 33 | none |
+| b7e06f56 | `--seed 588124 --minutes 2 --cells 3 --faults plain,rewinds,drill` | 51,642 | 1,228 | 40 | none |
+| b7e06f56 | `--seed 754247 --minutes 1 --faults cut-first,starved-leader` | 26,900 | 878 | 34 | none |
+| b7e06f56 | `--seed 254537 --minutes 1.5 --cells 2 --faults plain,D` | 82,169 | 1,678 | 55 | none |
+| b7e06f56 | `--seed 142604 --minutes 2 --pace 2 --faults plain,rewinds` | 43,371 | 1,207 | 76 | none |
+| b7e06f56 | `--seed 546327 --minutes 2 --upgrade-from` 507f417b | 41,849 | 1,285 | 50 | none |
+| ee2c799d | `--seed 168835 --minutes 1.2 --faults passing-errors --only shard cut_key` | 23,805 | 779 | 39 | none |
+| ee2c799d | `--seed 404783 --minutes 1 --embedded --faults bad-blobs,passing-errors,large-lie --only pack slice_of_a_lie` | 22,677 | 883 | 48 | none |
+| ee2c799d | `--seed 582938 --minutes 1.2 --faults passing-errors --only pack copies` | 26,481 | 771 | 56 | none |
+| ee2c799d | `--seed 285973 --minutes 2 --faults hostile --only poisoned_packs revoked_token unread_refusals dear_jobs first_to_register` | 34,066 | 1,167 | 61 | none |
+| ee2c799d | `--seed 22883 --minutes 2 --seaweedfs --faults plain,drill` | 32,630 | 906 | 36 | none |
+| ee2c799d | `--seed 899240 --minutes 2 --cells 3 --faults plain,rewinds,drill` | 40,878 | 1,000 | 55 | none |
+| ee2c799d | `--seed 268992 --minutes 1.5 --embedded --pace 2 --faults plain,D` | 32,795 | 1,119 | 76 | none |
+| ee2c799d | `--seed 580345 --minutes 0.1 --faults load` | 46,756 | 6,831 | 67 | none |
+| ee2c799d | `--seed 295837 --minutes 1.5 --faults large-lie,sitter` | 30,697 | 1,034 | 34 | none |
+| ee2c799d | `--seed 168237 --minutes 1.5 --faults bad-blobs` | 32,180 | 822 | 48 | none |
+| ee2c799d | `--seed 937606 --minutes 1 --faults cut-first,starved-leader` | 23,209 | 699 | 33 | none |
+| ee2c799d | `--seed 592312 --minutes 2 --faults hostile --only flood_of_reads dear_witnesses one_slice_named_often many_chunks flood_of_skips` | 38,039 | 1,288 | 67 | none |
+| ee2c799d | `--seed 226191 --minutes 0.1 --faults slow-store` | 31,814 | 1,098 | 61 | none |
+| ee2c799d | `--seed 579187 --minutes 1.5 --cells 2 --faults plain,D` | 75,375 | 1,445 | 37 | none |
+| ee2c799d | `--seed 4349 --minutes 2 --faults one-member` | 42,223 | 1,317 | 44 | none |
+| ee2c799d | `--seed 178063 --minutes 2 --pace 2 --faults plain,rewinds` | 42,228 | 1,094 | 61 | **P59** |
+| ee2c799d | `--seed 64205 --minutes 1.5 --pace 2 --no-mark-lag` | 36,602 | 1,008 | 69 | none |
+| ee2c799d | `--seed 256321 --minutes 2 --upgrade-from` 507f417b | 40,837 | 1,316 | 45 | none |
+
+### P59, with seed 178063
+
+A Garage node came back with an empty disk, and its listing lacked keys that the other two had listed 15 to 18 s earlier. Those two were listed within 2.7 s, and in that time the tenant `chain` deleted its batches before 1204382.
+The record keeps only the first ten keys that lack. Nine are jobs of that tenant's batches 1204372 to 1204377. The tenth is the note of its deletion before, which the leader removes once it has written the next. So the service was right to remove all ten.
+
+The check's `await_member` assumes that nothing leaves the archive, which is false with `--faults rewinds`. **It is not mended, and the run was not repeated.**
+The record cannot show that the keys beyond those ten were deleted ones too. Twenty keys that were read at random were all there, and every other promise held.
+A check as strict would record every key, and excuse one only if an answered or doubtful deletion covers it.
+
 ## With a starved leader
 
 The machine's load was between 60 and 220. The last two runs add the scene `starved-leader`.
