@@ -220,6 +220,7 @@ Several cite `scripts/figures`, which was last in adb0a20.
 | [earlier-figures](runs/earlier-figures.md) | What did earlier commits measure, on one machine and on up to 866? |
 | [baseline](runs/baseline.md) | What did the first working service measure? |
 | [against-80150ee](runs/against-80150ee.md) | What has the service gained since 80150ee? |
+| [against-507f417b](runs/against-507f417b.md) | What has the service gained since 507f417b and the first version, with real workers and faults? |
 | [baseline-fleet](runs/baseline-fleet.md) | How long do plain rows, JSON inputs and 2^30 gates take on 256 distant cores? |
 | [promise](runs/promise.md) | What did each run of the check of the promises find? |
 | [simulator](runs/simulator.md) | Which of 97,100 fresh seeds failed? |

@@ -233,6 +233,40 @@ shardproof-lab taped --kind random --gates 2^10 --witnesses 1 --chunk-size 128 -
 The lab called the rig short of CPU in 0e67fd47's second full-size run. By the medians a full-size job takes a fifth less time and 7% less CPU. Both sizes make about three requests fewer, and small batches gain nothing else.
 **Three aims are missed:** 7 PUTs, 14 requests, and 15 ms between barriers. 507f417b was not run again, since its workers' protocol differs.
 
+## With lighter stores and a shorter takeover
+
+97384387 ran in turn with fb91124a, which has [lighter stores](lighter-stores.md) and [a shorter takeover](takeover-pause.md). Each had its own lab, tape and Garage, on 32 cores of an AMD Zen 3 without IFMA. All 900 proofs of every run verified, and blame was exact. A batch costs the workers the same on both sides, so the quicker prover does not show.
+
+```
+T="shardproof-lab taped --scenario market --jobs 900 --cpus 0-13:14-21:22-31"
+$T --outages target --batch-core-s 26 --cells 3    # and --cells 1
+$T --rate 30 --batch-core-s 20 --settle-s 5 --cells 3    # the workers would be 60% busy
+```
+
+| each run, in order | three cells: 97384387 | fb91124a | one cell: fb91124a | 30 a second: 97384387 | fb91124a |
+|---|---|---|---|---|---|
+| Proofs a second | 15.6; 15.7; 15.7 | 15.4; 15.8; 15.7 | 15.4 | **18.7** | **19.1** |
+| All jobs: the median, s | 3.66; 3.91; 3.94 | 3.41; 3.53; 4.24 | 4.59 | 12.5 | 13.0 |
+| 99% within | 6.1; 6.7; 6.5 | 5.8; 6.1; 7.5 | 7.4 | 22.1 | 20.3 |
+| The slowest | 7.1; 8.0; 7.4 | 6.6; 6.8; 8.8 | 8.2 | 26.5 | 21.3 |
+| Over 10 s | 0 | 0 | 0 | 577 | 559 |
+| No proof after the leader's kill, s | 0.79; 0.91; 1.02 | 0.71; 0.78; 1.01 | 1.10 | | |
+| Between barriers: the median, ms | 20; 21; 26 | 17; 17; 36 | 32 | 218 | 223 |
+| 99% | 165; 191; 176 | 339; 89; 578 | 862 | 3,695 | 3,153 |
+| A job's CPU in coordinators, ms | 622; 625; 651 | 582; 579; 650 | 569 | 609 | 558 |
+| In Garage | 219; 209; 211 | **158; 169; 178** | 155 | 230 | 168 |
+| In etcd | 87; 87; 90 | 89; 91; 91 | 54 | 61 | 52 |
+| The core threads, ms | 39; 41; 46 | 38; 40; 51 | 41 | 77 | 59 |
+| PUTs a job | 13.9; 13.9; 13.7 | 13.9; 13.8; 13.5 | 12.4 | 11.9 | 12.1 |
+| All requests to the bucket | 28.6; 28.2; 26.0 | 26.3; 26.3; 25.5 | 22.1 | 20.7 | 20.5 |
+| A coordinator's peak MiB | 1,209; 1,281; 1,274 | 1,125; 1,192; 1,433 | 1,806 | 2,328 | 1,962 |
+| CPU that the host withheld, % | 0.1; 0.5; 1.3 | 0.1; 0.1; **6.6** | 0.2 | 0.3 | 0.7 |
+
+Garage's CPU fell by a fifth. Two of the three new runs were quicker than every old one, and the one that its host starved was slower. The lab called the rig short of CPU in that run, and in both at 30 a second.
+
+The last three columns are **single runs**, made after the others. One cell met the target's times, where [earlier runs](one-cell-collapse.md#on-a-quiet-machine) of 80 s on another machine had 99% within 15 to 22 s. 97384387 was not run with one cell, so we do not know which change did that.
+**Neither commit keeps up with 30 a second.** The coordinators alone would need 17 cores, and had 14. They used about 11 of those, so something else held them first, which we did not trace.
+
 ## What small changes gain
 
 [Another allocator](allocator.md#jemalloc-for-small-blocks) halves the core thread's time, and is in. These are not.
