@@ -371,7 +371,7 @@ If it holds, the same machines take 30 batches a second, which one machine canno
 | Cores that hosts withheld, on average: a coordinator; a store; workers | | 0.4; 0.2; 1.3 at most | 0.7; 0.4; 3.2 at most |
 
 - **The first run's stores were too small, by our mistake.** We put them on volumes of 8 GiB, where [the manual](../docs/stores.md#when-a-store-is-full-or-slow) asks for three minutes of writes, or about 14 GB. Garage filled them after 95 s. The fault then killed one member of etcd, and a second died of its full disk two seconds later, so nobody could lead. The log's missing packs, as far as we traced one, had never been stored.
-- **The second run changed only the volume,** to the machines' own with 24 GB free, and kept its seed. That file system has no journal, so a sync may be cheaper. Its use rose for 75 s, and then stayed between 7.3 and 8.4 GB, also with a member dead.
+- **The second run changed only the volume,** to the machines' own with 24 GB free, and kept its seed. That file system has no journal, so a sync may be cheaper. Its use rose steeply for 75 s, and peaked at 8.8 GB on one survivor and 10.1 on the other. Somebody else read both runs' logs, and found the second as strict in load, faults and limits. We did not check that the first run's acknowledged batches would have ended once it had room.
 - **The harder 6 s is met with no margin.** 45 late batches would still have passed. The worst ten seconds were those in which the leader began to starve. It made way after 3.4 s, and its heir led 0.6 s later. After the kill, another led in 1.1 s.
 - **A batch takes 0.8 s longer than in the quarter.** Half of that is the upload, and most of the rest is between barriers. Both wait for the stores.
 - **At 30 a second uploads queue, and the stores are the likely cause.** With steal, their machines were 83 to 95% busy, and each took in 130 to 140 MB/s. Coordinators were at two thirds, and workers under half. We had expected the coordinators to fill first.
